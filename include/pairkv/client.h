@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "pairkv/operation.h"
+#include "pairkv/script_reply.h"
 #include "pairkv/transaction.h"
 
 namespace pairkv {

@@ -15,6 +15,10 @@ inline constexpr size_t kMaxValueBytes = size_t{4} << 20;         // A string, o
 inline constexpr size_t kMaxTransactionBytes = size_t{16} << 20;  // Keys, fields and values.
 inline constexpr size_t kMaxResultBytes = size_t{32} << 20;
 inline constexpr size_t kMaxOperationCount = 100'000;
+inline constexpr size_t kMaxScriptKeyCount = 256;
+// Of each of these: a script's source, its arguments, its writes, and the values of its keys
+// outside one bucket.
+inline constexpr size_t kMaxScriptBytes = size_t{256} << 10;
 inline constexpr std::chrono::milliseconds kMaxTokenRetention = std::chrono::hours(30 * 24);
 
 // Every send and lookup of one token must have the same options.
@@ -71,7 +75,15 @@ enum class OpCode : uint8_t {
   kHashReplace,
   // Internal. As kStoreResults, for one of several tokens of a request. It needs cluster format 5.
   kStoreResultRange,
+
+  // Only from Transaction::RunScript. They need cluster format 5.
+  kDeclareKey,      // -> found (before).
+  kDeclareReadKey,  // -> found. It is no write.
+  kRunScript,       // -> value (the script's reply; see ParseScriptReply).
 };
+
+// A read-only script fails at its first write, and shares its locks with other readers.
+enum class ScriptAccess : uint8_t { kReadWrite, kReadOnly };
 
 // Bits of Operation::flags.
 enum OpFlag : uint8_t {
@@ -88,8 +100,10 @@ enum OpFlag : uint8_t {
 
 enum class ValueType : uint8_t { kNone, kString, kHash };
 
-constexpr bool IsWrite(OpCode code) { return code >= OpCode::kSet; }
-constexpr bool IsCheck(OpCode code) { return code >= OpCode::kCheckVersion && !IsWrite(code); }
+constexpr bool IsWrite(OpCode code) {
+  return code >= OpCode::kSet && code != OpCode::kDeclareReadKey;
+}
+constexpr bool IsCheck(OpCode code) { return code >= OpCode::kCheckVersion && code < OpCode::kSet; }
 
 struct Operation {
   OpCode code = OpCode::kGet;
@@ -142,6 +156,11 @@ enum class ErrorCode : uint8_t {
   // With kCheckFailed. The client lost all its connections after it had read the checked versions.
   // The cluster may have been restored meanwhile, so the check fails even if the version is equal.
   kVersionsOutdated,
+  // The script did not compile, raised or returned an error, or exceeded a limit. Result::current
+  // has that error as its reply.
+  kScriptFailed,
+  kScriptsDisabled,  // Until the cluster's upgrade to format 5 has finished.
+  kScriptNotCached,  // Internal. The client then sends the source.
 };
 
 struct Result {

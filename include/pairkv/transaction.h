@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <utility>
 #include <vector>
 
@@ -12,8 +13,9 @@
 
 namespace pairkv {
 
-// Every method but those for tokens appends one operation. Operations run in order and see the
-// earlier ones; Result::results has the same order. operation.h lists what each one returns.
+// Every method but those for tokens and scripts appends one operation. Operations run in order and
+// see the earlier ones; Result::results has the same order. operation.h lists what each one
+// returns.
 //
 //   Transaction trade;
 //   trade.CheckMin("wallet:1", 30).Increment("wallet:1", -30).Increment("wallet:2", 30);
@@ -67,6 +69,12 @@ class Transaction {
   Transaction& HashIncrement(std::string key, std::string field, int64_t delta) {
     return AddForField(OpCode::kHashIncrement, key, field, delta);
   }
+
+  // Runs the Lua `source` atomically on the server; see docs/scripts.md. It may use only `keys`.
+  // It appends one operation for each key and then its own, and the transaction may have no others.
+  Transaction& RunScript(std::string_view source, std::vector<std::string> keys,
+                         const std::vector<std::string>& arguments = {},
+                         ScriptAccess access = ScriptAccess::kReadWrite);
 
   // For the codes and flags that have no method above.
   Transaction& AddOperation(Operation operation) {

@@ -109,6 +109,7 @@ bool ApplyWrite(const UndecidedWrite& write, std::string_view previous_records,
   const std::string mutations = write.mutations + std::string(commit.deferred_mutations);
   Decoder decoder(mutations);
   for (Mutation mutation; !decoder.empty() && decoder.Read(mutation);) {
+    if (mutation.type == MutationType::kLock) continue;
     table.Apply(commit.time.ResolveExpiry(mutation), write.version, commit.results);
   }
   added_user_key_count += static_cast<int64_t>(table.user_key_count());

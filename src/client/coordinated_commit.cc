@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "absl/container/flat_hash_set.h"
+#include "protocol/script_request.h"
 
 namespace pairkv {
 namespace {
@@ -48,6 +49,7 @@ bool CoordinatedCommit::ChooseHomeByKeys() {
   const HomeSelector::Choice choice =
       context_.homes.FindHottestKey(operations_, default_index, context_.now());
   home_ = buckets_[choice.operation_index];
+  if (!MayBeHome(home_)) home_ = buckets_[default_index];
   has_hot_home_ = choice.log2_write_rate > 0;
   return choice.log2_write_rate <= context_.options.one_round.max_log2_write_rate;
 }
@@ -139,7 +141,8 @@ bool CoordinatedCommit::TryFollowOwner(const ConflictBody& owner, BucketId confl
   const bool stays =
       queue_home_ && (*queue_home_ == owner_home ||
                       (*queue_home_ < owner_home && conflict_count_ < kMaxConflictsInLowerQueue));
-  if (!is_two_phase_ || !expects_conflicts || stays || !MayQueueAt(owner_home)) {
+  if (!is_two_phase_ || !expects_conflicts || stays || !MayQueueAt(owner_home) ||
+      !MayBeHome(owner_home)) {
     return false;
   }
   context_.CountEvent("client_queued_retries");
@@ -153,12 +156,17 @@ bool CoordinatedCommit::TryFollowOwner(const ConflictBody& owner, BucketId confl
 bool CoordinatedCommit::TryJoinOtherSend(const ConflictBody& owner) {
   const auto owner_home = static_cast<BucketId>(owner.owner_home);
   if (options_.token.empty() || !owner.owner_sequence.empty() || owner_home == home_ ||
-      std::ranges::count(buckets_, owner_home) == 0 ||
+      std::ranges::count(buckets_, owner_home) == 0 || !MayBeHome(owner_home) ||
       conflict_count_ >= kMaxTokenHomeConflictCount) {
     return false;
   }
   fixed_home_ = conflict_count_++ == 0 ? std::min(home_, owner_home) : owner_home;
   return true;
+}
+
+// Only the home has all writes of a script, so its loss must concern one of the script's keys.
+bool CoordinatedCommit::MayBeHome(BucketId bucket) const {
+  return !HasScript(operations_) || std::ranges::count(buckets_.subspan(guard_count_), bucket) > 0;
 }
 
 // The deadline must not pass during the node's wait, which would leave the outcome unknown.

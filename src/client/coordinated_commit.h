@@ -67,6 +67,7 @@ class CoordinatedCommit {
   // Chooses a bucket without any of the keys. Returns false if there is none.
   bool ChooseUnusedHome();
   ExecuteMode ChooseExecuteMode() const;
+  bool MayBeHome(BucketId bucket) const;
   bool MayQueueAt(BucketId home) const;
 
   CallContext& context_;

@@ -1,6 +1,7 @@
 #include "client/operation_codec.h"
 
 #include "protocol/operation_traits.h"
+#include "protocol/script_request.h"
 #include "protocol/transaction_size.h"
 
 namespace pairkv {
@@ -24,6 +25,9 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
       return MakeInvalidResult(ErrorCode::kTransactionTooLarge, index);
     }
   }
+  if (const auto violation = FindScriptViolation(operations)) {
+    return MakeInvalidResult(violation->error, violation->index);
+  }
   return std::nullopt;
 }
 
@@ -42,7 +46,11 @@ bool ConvertResult(OpCode code, const ResultView& view, OperationResult& result)
 }
 
 std::optional<Result> ConvertFailure(const Reply& reply, size_t failed_index) {
-  if (reply.code == ReplyCode::kInvalid) return MakeInvalidResult(reply.error, failed_index);
+  if (reply.code == ReplyCode::kInvalid) {
+    Result result = MakeInvalidResult(reply.error, failed_index);
+    if (reply.error == ErrorCode::kScriptFailed) result.current.value = reply.body;
+    return result;
+  }
   ResultView view;
   if (!Decode(reply.body, view)) return std::nullopt;
   Result result{.outcome = Outcome::kCheckFailed, .failed_index = failed_index};

@@ -22,7 +22,8 @@ constexpr size_t kMaxDirectRetryBytes = size_t{64} << 10U;
 bool IsStorableFailure(const Result& result) {
   return (result.outcome == Outcome::kConflict || result.outcome == Outcome::kCheckFailed ||
           result.outcome == Outcome::kInvalid) &&
-         result.error <= ErrorCode::kPermissionDenied;
+         (result.error <= ErrorCode::kPermissionDenied ||
+          result.error == ErrorCode::kScriptFailed || result.error == ErrorCode::kScriptsDisabled);
 }
 
 // The stamp of a watched absent key changes with other keys, so it does not identify the request.

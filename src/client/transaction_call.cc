@@ -5,6 +5,7 @@
 
 #include "client/operation_codec.h"
 #include "protocol/keys.h"
+#include "protocol/script_request.h"
 
 namespace pairkv {
 
@@ -56,7 +57,11 @@ BucketId TransactionCall::ComputeKeyBucket(std::string_view key) const {
 std::string TransactionCall::EncodeOperations() const {
   Encoder encoder(context().encode_buffer);
   encoder.Write(operations_.size());
-  for (const Operation& operation : operations_) encoder.Write(ToView(operation));
+  for (const Operation& operation : operations_) {
+    OperationView view = ToView(operation);
+    if (view.code == OpCode::kRunScript && !sends_script_source_) RemoveScriptSource(view);
+    encoder.Write(view);
+  }
   return context().TakeEncodedBytes();
 }
 

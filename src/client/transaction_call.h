@@ -3,6 +3,7 @@
 #define PAIRKV_CLIENT_TRANSACTION_CALL_H_
 
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "client/call.h"
@@ -32,6 +33,8 @@ class TransactionCall : public Call {
   bool IsOutdatedCheck(size_t index) const;
   BucketId ComputeKeyBucket(std::string_view key) const;
   std::string EncodeOperations() const;
+  // Returns false if EncodeOperations already includes the source of the call's script.
+  bool TryIncludeScriptSource() { return !std::exchange(sends_script_source_, true); }
   // Reads the result of the operation at `index`. Returns false if it is malformed.
   bool DecodeResult(Decoder& decoder, size_t index, OperationResult& result) const;
   // Records the write rate in `view`, which describes the key of the operation at `index`.
@@ -48,6 +51,7 @@ class TransactionCall : public Call {
   const CallOptions options_;
   ClientCore::ResultCallback done_;
   Result result_;
+  bool sends_script_source_ = false;
 };
 
 }  // namespace pairkv

@@ -10,6 +10,7 @@
 #include "protocol/key_count_pass.h"
 #include "protocol/operation_traits.h"
 #include "protocol/provisional_version.h"
+#include "protocol/script_request.h"
 
 namespace pairkv {
 namespace {
@@ -23,7 +24,7 @@ bool WriteCall::IsContinuation() const {
 
 void WriteCall::Start() {
   for (const Operation& each : operations()) buckets_.push_back(ComputeKeyBucket(each.key));
-  may_use_one_round_ &= options().token_blocks.empty();
+  may_use_one_round_ &= options().token_blocks.empty() && !HasScript(operations());
   coordinated_.SetTransaction(operations(), buckets_, guard_count_);
   if (options().is_merged) {
     operations().back().flags |= kEndsMergedCalls;
@@ -233,7 +234,9 @@ void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
       return HandleConflict(reply, failed_index);
     case ReplyCode::kCheckFailed:
     case ReplyCode::kInvalid:
-      return HandleFailure(reply, failed_index);
+      return reply.code == ReplyCode::kInvalid && HasScript(operations())
+                 ? HandleScriptFailure(reply, failed_index)
+                 : HandleFailure(reply, failed_index);
     case ReplyCode::kUnavailable:
       // Even a single attempt is repeated, because its caller would take the bucket for failed.
       if (reply.body == kKeyCountLockedBody) {
@@ -299,6 +302,23 @@ void WriteCall::HandleFailure(const Reply& reply, size_t failed_index) {
   }
   if (failure && NeedsConfirmation(failed_index)) return ConfirmFailure(*std::move(failure));
   EndAttempts(std::move(failure).value_or(Result{.outcome = Outcome::kUnavailable}));
+}
+
+void WriteCall::HandleScriptFailure(Reply reply, size_t failed_index) {
+  if (reply.error == ErrorCode::kScriptNotCached && TryIncludeScriptSource()) {
+    context().CountEvent("client_script_sources_sent");
+    coordinated_.SetBody(EncodeOperations());
+    return ScheduleRetry(Duration::zero());
+  }
+  // The values of the home's keys have no limit, because no vote carries them.
+  if (reply.error == ErrorCode::kValueTooLarge && IsDeclaration(operations()[failed_index].code) &&
+      !std::exchange(has_moved_script_, true)) {
+    coordinated_.FixHome(buckets_[failed_index]);
+    return ScheduleRetry(Duration::zero());
+  }
+  // The request has passed FindViolation, so only an earlier format can refuse it.
+  if (reply.error == ErrorCode::kInvalidOperation) reply.error = ErrorCode::kScriptsDisabled;
+  EndAttempts(ConvertFailure(reply, failed_index).value_or(Result()));
 }
 
 bool WriteCall::NeedsConfirmation(size_t failed_index) const {

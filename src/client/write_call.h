@@ -72,6 +72,8 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   void HandleOutcome(const Reply& reply, size_t failed_index);
   void HandleCommit(std::string_view body);
   void HandleFailure(const Reply& reply, size_t failed_index);
+  // `reply` is a ReplyCode::kInvalid.
+  void HandleScriptFailure(Reply reply, size_t failed_index);
   // Returns true if the failure may not have coincided with the version checks before it.
   bool NeedsConfirmation(size_t failed_index) const;
   void ConfirmFailure(Result failure);
@@ -81,6 +83,7 @@ class WriteCall : public TransactionCall, private BucketRequest::Handler {
   CommitForm form_ = CommitForm::kOneRound;  // Of the latest attempt, if any.
   bool may_use_one_round_ = true;
   bool has_reported_unknown_ = false;  // The call only waits for its last request.
+  bool has_moved_script_ = false;      // To the bucket of a value that is too large for a vote.
   size_t guard_count_ = 0;
   absl::InlinedVector<BucketId, 8> buckets_;  // Of each operation.
   CoordinatedCommit coordinated_{context(), options(), *this, this};

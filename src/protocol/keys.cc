@@ -7,6 +7,12 @@ namespace pairkv {
 
 uint64_t HashBytes(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 
+std::string ComputeLongDigest(std::string_view bytes) {
+  XXH128_canonical_t digest;
+  XXH128_canonicalFromHash(&digest, XXH3_128bits(bytes.data(), bytes.size()));
+  return {std::begin(digest.digest), std::end(digest.digest)};
+}
+
 BucketId ComputeBucket(std::string_view stored_key, size_t bucket_count) {
   if (const size_t open = stored_key.find('{'); open != std::string_view::npos) {
     const size_t close = stored_key.find('}', open);

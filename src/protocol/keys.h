@@ -33,6 +33,9 @@ inline bool IsTokenKey(std::string_view stored_key) { return stored_key.starts_w
 // XXH3-64 of `bytes`; stable across processes and releases.
 uint64_t HashBytes(std::string_view bytes);
 
+// XXH3-128 of `bytes`, as 16 bytes.
+std::string ComputeLongDigest(std::string_view bytes);
+
 // Hashes the text between the first '{' and the next '}' if that is not empty, else the whole key.
 BucketId ComputeBucket(std::string_view stored_key, size_t bucket_count);
 

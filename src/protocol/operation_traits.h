@@ -6,13 +6,17 @@
 
 namespace pairkv {
 
-inline constexpr OpCode kLastOpCode = OpCode::kStoreResultRange;
+inline constexpr OpCode kLastOpCode = OpCode::kRunScript;
 
 // No key has this version.
 inline constexpr int64_t kImpossibleVersion = INT64_MAX;
 
 constexpr bool StoresResults(OpCode code) {
   return code == OpCode::kStoreResults || code == OpCode::kStoreResultRange;
+}
+
+constexpr bool IsDeclaration(OpCode code) {
+  return code == OpCode::kDeclareKey || code == OpCode::kDeclareReadKey;
 }
 
 // The lengths in an encoded hash may take more bytes than its fields count against kMaxValueBytes.

@@ -3,6 +3,7 @@
 #include <map>
 #include <string>
 #include <tuple>
+#include <utility>
 
 #include "absl/container/flat_hash_set.h"
 #include "replication/preimage_entry.h"
@@ -46,10 +47,13 @@ class GapReplay {
       ReplayWrite(*write);
     } else if (const auto prepare = DecodeEntry<PrepareEntry>(entry)) {
       DeferPrepare(*prepare);
-    } else if (const auto resolve = DecodeEntry<ResolveEntry>(entry)) {
+    } else if (auto resolve = DecodeEntry<ResolveEntry>(entry)) {
       if (resolve->is_commit) ApplyDeferredPrepare(resolve->attempt);
       deferred_prepares_.erase(resolve->attempt);
+      // Whole values are exact even if their prepare was in the gap.
+      const std::string_view deferred_mutations = std::exchange(resolve->deferred_mutations, {});
       ApplyEntry(*resolve);
+      if (!deferred_mutations.empty()) ReplayWrite({deferred_mutations});
     } else if (const auto upload = DecodeEntry<UploadEntry>(entry);
                !upload || upload->id > suffix_.start.index) {
       std::ignore = state_.Apply(entry);
@@ -110,7 +114,8 @@ class GapReplay {
     for (Mutation mutation : DecodeMutations(mutations)) {
       if (ReplacesKey(mutation.type)) {
         covered_keys_.insert(std::string(mutation.key));
-      } else if (!covered_keys_.contains(std::string(mutation.key))) {
+      } else if (IsPartialMutation(mutation.type) &&
+                 !covered_keys_.contains(std::string(mutation.key))) {
         continue;
       }
       // Its version is an index of the original log.

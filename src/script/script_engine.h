@@ -7,7 +7,6 @@
 #include <string>
 #include <string_view>
 
-#include "protocol/script_limits.h"
 #include "store/record.h"
 
 namespace pairkv::script {

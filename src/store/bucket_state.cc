@@ -33,8 +33,7 @@ bool VisitMutations(std::string_view mutations, const UploadSet& uploads, const 
       previous_id = upload_id = upload->id;
       mutation.value = upload->bytes;
     }
-    if (mutation.type == MutationType::kUseUpload ||
-        mutation.type > MutationType::kSetRelativeExpiry) {
+    if (mutation.type == MutationType::kUseUpload || mutation.type > MutationType::kLock) {
       return false;
     }
     visit(mutation, upload_id);
@@ -318,7 +317,7 @@ bool BucketState::RunUndoStep(const undo::RestoreUploadFromKey& step) {
 void BucketState::ErasePreparedWrite(PreparedWrites::iterator iterator) {
   const PreparedWrite& prepared = iterator->second;
   for (const Locks::iterator lock : prepared.locks) locks_.erase(lock);
-  pending_bytes_ -= prepared.encoded_entry.size();
+  pending_bytes_ -= prepared.encoded_entry.size() + prepared.reserved_bytes;
   prepared_writes_.erase(iterator);
 }
 
@@ -350,9 +349,10 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
   };
   VisitMutations(entry.mutations, {}, [&](const Mutation& mutation, UploadId /*id*/) {
     add_lock(mutation.key, LockMode::kExclusive);
+    if (mutation.type == MutationType::kLock) prepared.reserved_bytes += mutation.reserved_bytes;
   });
   for (const std::string_view key : entry.keys) add_lock(key, LockMode::kShared);
-  pending_bytes_ += prepared.encoded_entry.size();
+  pending_bytes_ += prepared.encoded_entry.size() + prepared.reserved_bytes;
   return &prepared;
 }
 
@@ -369,6 +369,7 @@ void BucketState::AddOutcome(const CommitDecision& decision, std::string_view re
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
                                  std::string_view results, const CommitTime& time) {
   VisitMutations(mutations, uploads_, [&](const Mutation& logged, UploadId upload_id) {
+    if (logged.type == MutationType::kLock) return;
     const Mutation mutation = time.ResolveExpiry(logged);
     undo_.AddInverse(table_, mutation);
     ApplyMutation(mutation, version, results);

@@ -56,6 +56,7 @@ struct PreparedWrite {
   std::string encoded_entry;
   PrepareEntry entry;  // Refers to `encoded_entry`.
   absl::InlinedVector<Locks::iterator, 2> locks;
+  size_t reserved_bytes = 0;  // The sum over its mutations of type kLock.
 
   // That of its strongest lock.
   LockMode GetLockMode() const {

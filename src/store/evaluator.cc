@@ -10,6 +10,7 @@
 #include "protocol/provisional_version.h"
 #include "protocol/relative_ttl.h"
 #include "store/token_horizon.h"
+#include "store/voted_record.h"
 
 namespace pairkv {
 namespace {
@@ -80,6 +81,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
       error = ErrorCode::kWrongType;
     } else if (IsTokenKey(operation.key) && !IsCheck(operation.code)) {
       error = EvaluateToken(operation, key, result);
+    } else if (IsDeclaration(operation.code)) {
+      error = EvaluateDeclaration(operation, key, result);
     } else if (IsWrite(operation.code)) {
       error = EvaluateLimitedWrite(operation, key, result);
       result.version = key.version();
@@ -172,6 +175,26 @@ ErrorCode Evaluator::EvaluateToken(const OperationView& operation, StagedKey& ke
              new_values_.emplace_front(record->Encode()),
              expiry_ms});
   result.version = key.version();
+  return ErrorCode::kNone;
+}
+
+ErrorCode Evaluator::EvaluateDeclaration(const OperationView& operation, StagedKey& key,
+                                         ResultView& result) {
+  result.number = static_cast<int64_t>(growth_errors_.data);
+  if (!HasFlag(operation, kReturnRecord)) return ErrorCode::kNone;
+  if (results_.size() + key.value_bytes() > kMaxScriptBytes) return ErrorCode::kValueTooLarge;
+  result_value_.Reset(kMaxIdleBufferBytes);
+  Encoder encoder(result_value_);
+  encoder.Write(VotedRecord{key.type(), key.expiry_ms(), now_ms_});
+  key.type() == ValueType::kHash ? key.EncodeFields(encoder)
+                                 : result_value_.Append(key.GetString());
+  result.value = result_value_.view();
+  if (IsWrite(operation.code)) {
+    Encoder(mutations_)
+        .Write(Mutation{.type = MutationType::kLock,
+                        .key = operation.key,
+                        .reserved_bytes = static_cast<uint64_t>(operation.number)});
+  }
   return ErrorCode::kNone;
 }
 

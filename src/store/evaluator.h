@@ -64,6 +64,8 @@ class Evaluator {
   StagedKey& GetStagedKey(std::string_view key);
   // Returns the record of the token of `key`. If it has none, a write stores one.
   ErrorCode EvaluateToken(const OperationView& operation, StagedKey& key, ResultView& result);
+  // See voted_record.h.
+  ErrorCode EvaluateDeclaration(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateRead(const OperationView& operation, StagedKey& key, ResultView& result);
   ErrorCode EvaluateCheck(const OperationView& operation, StagedKey& key, ResultView& result,
                           bool& has_passed);

@@ -126,7 +126,8 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
     case MutationType::kDelete:
       Erase(*record, hash, version);
       return;
-    case MutationType::kUseUpload:  // BucketState resolves it.
+    case MutationType::kUseUpload:  // BucketState handles these two.
+    case MutationType::kLock:
       break;
   }
   UpdateExpiry(mutation.key, previous.expiry_ms, view.expiry_ms);

@@ -36,6 +36,9 @@ enum class MutationType : uint8_t {
   // As kSetExpiry, for a TTL that counts from `evaluation_time_ms`. The CommitTime of a
   // prepared write postpones it.
   kSetRelativeExpiry,
+  // Changes nothing. It gives a key of a prepared write an exclusive lock, under which a
+  // DeferredWrite may replace that key. The bucket counts `reserved_bytes` as used until then.
+  kLock,
 };
 
 // The index of the first UploadEntry of a value.
@@ -51,11 +54,13 @@ struct Mutation {
   LogIndex version = 0;  // The index of an earlier, empty entry.
   UploadId upload_id = 0;
   uint64_t evaluation_time_ms = 0;  // A Unix time.
+  uint64_t reserved_bytes = 0;
   PAIRKV_FIELDS(type, key, field, value, expiry_ms)
-  PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion, type == MutationType::kUseUpload ? upload_id
-                                                        : type == MutationType::kSetRelativeExpiry
-                                                            ? evaluation_time_ms
-                                                            : version)
+  PAIRKV_FIELDS_IF(type >= MutationType::kPutAtVersion,
+                   type == MutationType::kUseUpload           ? upload_id
+                   : type == MutationType::kSetRelativeExpiry ? evaluation_time_ms
+                   : type == MutationType::kLock              ? reserved_bytes
+                                                              : version)
 };
 
 // The instant at which a two-phase commit takes effect.
@@ -169,6 +174,7 @@ struct TokenReplacement {
 };
 
 // Mutations that the home computes after the votes. `bucket` has prepared a write of their keys.
+// After a MutationType::kLock they replace the key, so that they need no preimage.
 struct DeferredWrite {
   BucketId bucket = 0;
   std::string mutations;

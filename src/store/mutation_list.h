@@ -19,7 +19,7 @@ inline bool ReplacesKey(MutationType type) {
 
 // Returns true if the result of a mutation of `type` depends on the key's previous value.
 inline bool IsPartialMutation(MutationType type) {
-  return type != MutationType::kUseUpload && !ReplacesKey(type);
+  return type != MutationType::kUseUpload && type != MutationType::kLock && !ReplacesKey(type);
 }
 
 // Stops at the first malformed mutation. The result refers to `mutations`.

@@ -87,6 +87,7 @@ void StagedKey::Stage(const Mutation& mutation, LogIndex version) {
       break;
     }
     case MutationType::kUseUpload:
+    case MutationType::kLock:
       break;
   }
 }

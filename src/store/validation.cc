@@ -4,6 +4,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "protocol/script_request.h"
 #include "protocol/transaction_size.h"
 #include "store/encoded_hash.h"
 #include "store/token_horizon.h"
@@ -123,7 +124,12 @@ Verdict ValidateOperations(OperationSpan operations) {
 
 Verdict ValidateRequest(OperationSpan operations) {
   if (const Verdict verdict = ValidateOperations(operations); !verdict.ok()) return verdict;
-  for (size_t index = CountTokenOperations(operations); index < operations.size(); ++index) {
+  const size_t token_operation_count = CountTokenOperations(operations);
+  if (const auto violation = FindScriptViolation(operations.subspan(token_operation_count))) {
+    return {ReplyCode::kInvalid, violation->error,
+            static_cast<uint32_t>(token_operation_count + violation->index)};
+  }
+  for (size_t index = token_operation_count; index < operations.size(); ++index) {
     if (IsTokenKey(operations[index].key)) {
       return {ReplyCode::kInvalid, ErrorCode::kInvalidOperation, static_cast<uint32_t>(index)};
     }

@@ -16,6 +16,7 @@ bool MayChangeKeyCount(const KeyTable& table, std::string_view mutations, uint64
     if (mutation.type == MutationType::kUseUpload || IsTokenKey(mutation.key)) continue;
     const RecordView stored = table.Find(mutation.key);
     if (stored.type == ValueType::kNone || mutation.type == MutationType::kDelete ||
+        mutation.type == MutationType::kLock ||
         (mutation.expiry_ms != 0 && mutation.expiry_ms <= now_ms) ||  // Or it is relative.
         (mutation.type == MutationType::kHashDelete &&
          ++deleted_field_counts[mutation.key] >= stored.GetFieldCount())) {

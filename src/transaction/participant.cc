@@ -80,6 +80,7 @@ void Participant::OnPrepareRequest(const Caller& caller, Bucket& bucket, const R
   const bool has_token = !part.result_sources.empty();
   const auto is_allowed = [&](const OperationView& operation) {
     return ComputeBucket(operation.key, bucket_count) == bucket.id &&
+           operation.code < OpCode::kDeclareKey &&
            (!IsTokenKey(operation.key) ||
             (has_token && header.home == bucket.id && operation.code != OpCode::kStoreResultRange));
   };

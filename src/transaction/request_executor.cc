@@ -5,6 +5,7 @@
 
 #include "common/format_version.h"
 #include "protocol/keys.h"
+#include "protocol/script_request.h"
 #include "snapshot/restore_handler.h"
 #include "store/validation.h"
 #include "transaction/token_results.h"
@@ -110,7 +111,8 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   if (const Verdict verdict = ValidateRequest(operations); !verdict.ok()) {
     return context_.Respond(call.caller, verdict);
   }
-  if (HasRangeTokens(operations) && context_.node.cluster_format_version < kVersion5FormatVersion) {
+  if (HasScript(operations) || (HasRangeTokens(operations) &&
+                                context_.node.cluster_format_version < kVersion5FormatVersion)) {
     return context_.RefuseMalformed(call.caller);
   }
   absl::InlinedVector<BucketId, 8> buckets;
