@@ -31,20 +31,6 @@ std::optional<Result> FindViolation(std::span<const Operation> operations) {
   return std::nullopt;
 }
 
-bool ConvertResult(OpCode code, const ResultView& view, OperationResult& result) {
-  result.found = view.found;
-  result.version = view.version;
-  result.number = view.number;
-  if (code != OpCode::kHashGetAll) {
-    result.value = view.value;
-    return true;
-  }
-  result.items.clear();
-  Decoder decoder(view.value);
-  while (!decoder.empty()) decoder.Read(result.items.emplace_back());
-  return decoder.ok() && result.items.size() % 2 == 0;
-}
-
 std::optional<Result> ConvertFailure(const Reply& reply, size_t failed_index) {
   if (reply.code == ReplyCode::kInvalid) {
     Result result = MakeInvalidResult(reply.error, failed_index);

@@ -7,6 +7,7 @@
 
 #include "pairkv/operation.h"
 #include "protocol/client_messages.h"
+#include "protocol/result_conversion.h"
 
 namespace pairkv {
 
@@ -21,9 +22,6 @@ inline OperationView ToView(const Operation& operation) {
   return {operation.code,  operation.flags, operation.key,
           operation.field, operation.value, operation.number};
 }
-
-// Returns false if `view` is malformed for an operation of `code`.
-bool ConvertResult(OpCode code, const ResultView& view, OperationResult& result);
 
 // Converts a kCheckFailed or kInvalid reply. Returns nullopt if it is malformed.
 std::optional<Result> ConvertFailure(const Reply& reply, size_t failed_index);

@@ -23,7 +23,7 @@ struct ScriptKey {
 };
 
 struct ScriptInput {
-  std::string_view digest;  // protocol/script_digest.h.
+  std::string_view digest;  // Any hash of the body, which the caller has verified.
   // Only read if the engine has not cached `digest`. Empty if the caller does not have it.
   std::string_view body;
   // KEYS, in order. A key may repeat; then its first element counts and gets the mutations.
@@ -59,8 +59,11 @@ class ScriptEngine {
   ScriptEngine();
   ~ScriptEngine();
 
-  // Accepts any input, and returns within a few milliseconds.
+  // `input` is within kMaxScriptKeyCount and kMaxScriptBytes. Returns within a few milliseconds.
   ScriptOutput RunScript(const ScriptInput& input);
+  bool HasScript(std::string_view digest);
+  // Compiles and caches `body`, unless `digest` is cached. Any later call may evict it.
+  void LoadScript(std::string_view digest, std::string_view body);
   // Returns the error reply of a `body` that does not compile, or else an empty string.
   std::string CheckSyntax(std::string_view body);
 

@@ -54,14 +54,14 @@ bool MayChangeExpiry(const OperationView& operation, uint64_t old_expiry_ms, int
 Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operations, uint64_t now_ms,
                                GrowthErrors node_errors, size_t max_result_bytes,
                                std::optional<uint64_t> token_time_ms) {
+  StartOperations(now_ms);
   state_ = &state;
-  now_ms_ = now_ms;
+  write_version_ = state.table().ToClientVersion(state.position().index + 1);
   token_time_ms_ = token_time_ms.value_or(now_ms);
   read_stamp_ = 0;
   min_ttl_ms_ = 0;
   keys_.clear();
   if (!key_indexes_.empty()) key_indexes_.clear();
-  new_values_.clear();
   results_.Reset(kMaxIdleBufferBytes);
   mutations_.Reset(kMaxIdleBufferBytes);
   last_upload_id_ = 0;
@@ -74,23 +74,8 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ResultView result{.found = key.exists(), .version = key.version()};
     result.log2_write_rate =
         write_rate_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
-    const ValueType required_type = GetRequiredType(operation.code, operation.flags);
     bool has_passed = true;
-    ErrorCode error = ErrorCode::kNone;
-    if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
-      error = ErrorCode::kWrongType;
-    } else if (IsTokenKey(operation.key) && !IsCheck(operation.code)) {
-      error = EvaluateToken(operation, key, result);
-    } else if (IsDeclaration(operation.code)) {
-      error = EvaluateDeclaration(operation, key, result);
-    } else if (IsWrite(operation.code)) {
-      error = EvaluateLimitedWrite(operation, key, result);
-      result.version = key.version();
-    } else if (IsCheck(operation.code)) {
-      error = EvaluateCheck(operation, key, result, has_passed);
-    } else {
-      error = EvaluateRead(operation, key, result);
-    }
+    ErrorCode error = EvaluateOnKey(operation, key, result, has_passed);
     if (operation.code == OpCode::kHashGetAll) {
       overhead_bytes += key.field_count() * kReturnedFieldOverheadBytes;
     }
@@ -122,6 +107,38 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
           .read_stamp = read_stamp_,
           .min_ttl_ms = min_ttl_ms_,
           .relative_mutations = mutations_.view()};
+}
+
+void Evaluator::StartOperations(uint64_t now_ms) {
+  state_ = nullptr;
+  now_ms_ = now_ms;
+  write_version_ = 0;
+  new_values_.clear();
+}
+
+OperationEvaluation Evaluator::EvaluateOperation(const OperationView& operation, StagedKey& key,
+                                                 ErrorCode growth_error) {
+  growth_errors_ = {growth_error};
+  mutations_.Reset(kMaxIdleBufferBytes);
+  OperationEvaluation evaluation{.result = {.found = key.exists()}};
+  evaluation.error = EvaluateOnKey(operation, key, evaluation.result, evaluation.has_passed);
+  evaluation.mutations = mutations_.view();
+  return evaluation;
+}
+
+ErrorCode Evaluator::EvaluateOnKey(const OperationView& operation, StagedKey& key,
+                                   ResultView& result, bool& has_passed) {
+  const ValueType required_type = GetRequiredType(operation.code, operation.flags);
+  if (key.exists() && required_type != ValueType::kNone && required_type != key.type()) {
+    return ErrorCode::kWrongType;
+  }
+  if (IsCheck(operation.code)) return EvaluateCheck(operation, key, result, has_passed);
+  if (IsTokenKey(operation.key)) return EvaluateToken(operation, key, result);
+  if (IsDeclaration(operation.code)) return EvaluateDeclaration(operation, key, result);
+  if (!IsWrite(operation.code)) return EvaluateRead(operation, key, result);
+  const ErrorCode error = EvaluateLimitedWrite(operation, key, result);
+  result.version = key.version();
+  return error;
 }
 
 StagedKey& Evaluator::GetStagedKey(std::string_view key) {
@@ -282,7 +299,7 @@ ErrorCode Evaluator::EvaluateCheck(const OperationView& operation, StagedKey& ke
     result.number = static_cast<int64_t>(ValueType::kHash);
   }
   // The next entry of the bucket takes the version of the staged writes.
-  if (key.version() == state_->table().ToClientVersion(state_->position().index + 1)) {
+  if (key.version() == write_version_) {
     // A failed check never reports the version that it expected.
     result.version =
         kAbortedWriteVersion - (std::cmp_equal(operation.number, kAbortedWriteVersion) ? 1 : 0);
@@ -454,13 +471,15 @@ void Evaluator::ReturnPrevious(StagedKey& key, ResultView& result) {
 
 void Evaluator::Emit(StagedKey& key, const Mutation& mutation) {
   Mutation logged = mutation;
-  if (const auto upload_id = state_->uploads().FindValue(mutation.value, last_upload_id_)) {
+  if (const auto upload_id = state_ != nullptr
+                                 ? state_->uploads().FindValue(mutation.value, last_upload_id_)
+                                 : std::nullopt) {
     last_upload_id_ = *upload_id;
     Encoder(mutations_).Write(Mutation{.type = MutationType::kUseUpload, .upload_id = *upload_id});
     logged.value = {};
   }
   Encoder(mutations_).Write(logged);
-  key.Stage(mutation, state_->table().ToClientVersion(state_->position().index + 1));
+  key.Stage(mutation, write_version_);
 }
 
 }  // namespace pairkv

@@ -48,6 +48,14 @@ struct Evaluation {
   ReadPoint GetReadPoint() const { return {read_stamp, settled_distance}; }
 };
 
+// Its views are valid until the next evaluation.
+struct OperationEvaluation {
+  ErrorCode error = ErrorCode::kNone;
+  bool has_passed = true;  // False after a failed check.
+  ResultView result;
+  std::string_view mutations;  // Even with an error, the key has staged these.
+};
+
 class Evaluator {
  public:
   // `operations` are valid, and none of their keys is locked or expired. Written keys get the
@@ -57,10 +65,19 @@ class Evaluator {
                       GrowthErrors node_errors = {}, size_t max_result_bytes = kMaxResultBytes,
                       std::optional<uint64_t> token_time_ms = {});
 
+  // The incremental form, for keys of any buckets that the caller stages: one StartOperations, then
+  // any number of EvaluateOperation. It supports no tokens and reports no valid versions. The
+  // strings of `operation` outlive `key`, and `key` is not used after the next StartOperations.
+  void StartOperations(uint64_t now_ms);
+  OperationEvaluation EvaluateOperation(const OperationView& operation, StagedKey& key,
+                                        ErrorCode growth_error);
+
   WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
   const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }
 
  private:
+  ErrorCode EvaluateOnKey(const OperationView& operation, StagedKey& key, ResultView& result,
+                          bool& has_passed);
   StagedKey& GetStagedKey(std::string_view key);
   // Returns the record of the token of `key`. If it has none, a write stores one.
   ErrorCode EvaluateToken(const OperationView& operation, StagedKey& key, ResultView& result);
@@ -90,7 +107,8 @@ class Evaluator {
   WriteRateTracker write_rate_tracker_;
 
   // The state of one evaluation; members so that their memory is reused.
-  const BucketState* state_ = nullptr;
+  const BucketState* state_ = nullptr;  // Null in the incremental form.
+  uint64_t write_version_ = 0;
   uint64_t now_ms_ = 0;
   uint64_t token_time_ms_ = 0;
   GrowthErrors growth_errors_;

@@ -1,0 +1,1 @@
+pairkv_add_test(script pairkv_script)
