@@ -18,7 +18,7 @@ class ReplyBuilder {
   virtual ~ReplyBuilder() = default;
 
   virtual void WriteStatus(std::string_view text) = 0;
-  // `text` starts with a code such as "ERR". It is never an element of a data command's reply.
+  // `text` starts with a code such as "ERR". Only a script's reply has it as an element.
   virtual void WriteError(std::string_view text) = 0;
   virtual void WriteInteger(int64_t number) = 0;
   virtual void WriteString(std::string_view bytes) = 0;
@@ -27,6 +27,10 @@ class ReplyBuilder {
   virtual void WriteArrayHeader(size_t element_count) = 0;
   // Each key and then its value follow.
   virtual void WriteMapHeader(size_t pair_count) = 0;
+  // Only scripts return these types of RESP3. The defaults are their forms in RESP2.
+  virtual void WriteSetHeader(size_t element_count) { WriteArrayHeader(element_count); }
+  virtual void WriteBoolean(bool is_true) { WriteInteger(is_true ? 1 : 0); }
+  virtual void WriteDouble(std::string_view text) { WriteString(text); }
 };
 
 // One result for each operation of a command, in order.

@@ -1,1 +1,1 @@
-pairkv_add_module(resp pairkv_client pairkv_commands)
+pairkv_add_module(resp pairkv_client pairkv_commands pairkv_script)

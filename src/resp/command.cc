@@ -22,8 +22,8 @@ std::vector<CommandSpec> ListCommands() {
     specs.push_back({data.name, nullptr, data.arity, data.flags, data.first_key, data.last_key,
                      data.key_step, data.handler});
   }
-  for (const auto group :
-       {GetTransactionCommands(), GetConnectionCommands(), GetServerCommands()}) {
+  for (const auto group : {GetTransactionCommands(), GetConnectionCommands(), GetServerCommands(),
+                           GetScriptCommands()}) {
     specs.insert(specs.end(), group.begin(), group.end());
   }
   return specs;

@@ -16,6 +16,7 @@
 #include "resp/reservation_credits.h"
 #include "resp/resp_server.h"
 #include "resp/task.h"
+#include "script/script_engine.h"
 
 namespace pairkv::resp {
 
@@ -64,6 +65,7 @@ using commands::kWriteCommand;
 inline constexpr unsigned kAllowedBeforeAuth = 1U << 3U;
 inline constexpr unsigned kNotInMulti = 1U << 4U;
 inline constexpr unsigned kNeverQueued = 1U << 5U;  // Runs at once, even between MULTI and EXEC.
+inline constexpr unsigned kRunsScript = 1U << 6U;
 
 // As commands::CommandSpec. It has either a `handler` or a `data_handler`.
 struct CommandSpec {
@@ -80,6 +82,7 @@ struct CommandSpec {
 absl::Span<const CommandSpec> GetTransactionCommands();
 absl::Span<const CommandSpec> GetConnectionCommands();
 absl::Span<const CommandSpec> GetServerCommands();
+absl::Span<const CommandSpec> GetScriptCommands();
 // Returns the commands of those groups, and the data commands.
 std::vector<CommandSpec> ListCommands();
 
@@ -94,6 +97,7 @@ struct ServerState {
   GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
   ReplyBudget reply_budget{runtime, options.tuning};
   BufferPool buffers{runtime, options};
+  script::ScriptEngine script_compiler;  // Only checks the syntax. Nodes run the scripts.
   ReservationCredits reservation_credits;
   bool is_stopping = false;
   uint64_t command_count = 0;

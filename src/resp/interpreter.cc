@@ -25,7 +25,8 @@ void RunHandler(CommandContext& context) {
 
 bool ReturnsValue(const Operation& operation) {
   return operation.code == OpCode::kGet || operation.code == OpCode::kHashGet ||
-         operation.code == OpCode::kHashGetAll || (operation.flags & kReturnPrevious) != 0;
+         operation.code == OpCode::kHashGetAll || operation.code == OpCode::kRunScript ||
+         (operation.flags & kReturnPrevious) != 0;
 }
 
 // Adds a step for the operations from `first_operation` on, and checks the plan's limits.
@@ -47,7 +48,7 @@ void AddStep(CommandContext& context, size_t first_operation) {
     if (!plan.size.AddOperation(operation.code, byte_count))
       context.Fail(kTransactionTooLargeError);
     plan.value_count += ReturnsValue(operation) ? 1 : 0;
-    plan.has_writes |= IsWrite(operation.code);
+    plan.has_writes |= IsWrite(operation.code) && operation.code != OpCode::kRunScript;
     if (!plan.is_multi || !IsCheck(operation.code)) continue;
     CheckTarget& target = plan.check_targets.emplace_back(
         CheckTarget{static_cast<size_t>(&operation - plan.operations.data()), operation.key});

@@ -12,7 +12,8 @@ bool MergeGroup::TryAddPlan(const Plan& plan) {
   // start or that a replay must return.
   const bool needs_own_call = !plan.retry_conflicts || plan.GetWatchCheckCount() > 0 ||
                               (!plan.token.empty() && (!plan.has_writes || plan.reads_versions));
-  if (needs_own_call || !plan.field_patterns.empty() || map_.bucket_count() == 0 ||
+  if (needs_own_call || plan.is_script || !plan.field_patterns.empty() ||
+      map_.bucket_count() == 0 ||
       operation_count_ + plan.GetCallOperationCount() > kMaxMergedOperationCount ||
       byte_count_ + plan.byte_count > kMaxMergedBytes ||
       (!plans_.empty() && value_count_ + plan.value_count > max_value_count_)) {

@@ -36,6 +36,18 @@ void ReplyWriter::WriteMapHeader(size_t pair_count) {
   WriteHeader('%', static_cast<int64_t>(pair_count));
 }
 
+void ReplyWriter::WriteSetHeader(size_t element_count) {
+  WriteHeader(is_resp3() ? '~' : '*', static_cast<int64_t>(element_count));
+}
+
+void ReplyWriter::WriteBoolean(bool is_true) {
+  is_resp3() ? WriteLine('#', is_true ? "t" : "f") : ReplyBuilder::WriteBoolean(is_true);
+}
+
+void ReplyWriter::WriteDouble(std::string_view text) {
+  is_resp3() ? WriteLine(',', text) : ReplyBuilder::WriteDouble(text);
+}
+
 void ReplyWriter::WriteHeader(char marker, int64_t number) {
   char* const start = output_.Reserve(kMaxReplyHeaderBytes);
   *start = marker;

@@ -30,6 +30,9 @@ class ReplyWriter final : public commands::ReplyBuilder {
   void WriteNullArray() { output_.Append(is_resp3() ? "_\r\n" : "*-1\r\n"); }
   void WriteArrayHeader(size_t element_count) override;
   void WriteMapHeader(size_t pair_count) override;
+  void WriteSetHeader(size_t element_count) override;
+  void WriteBoolean(bool is_true) override;
+  void WriteDouble(std::string_view text) override;
   void WriteEncoded(std::string_view reply) { output_.Append(reply); }
 
  private:

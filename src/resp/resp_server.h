@@ -10,6 +10,7 @@
 
 #include "client/client_core.h"
 #include "protocol/credentials.h"
+#include "resp/script_cache.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
@@ -44,6 +45,8 @@ struct RespOptions {
   // journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
   RespTuning tuning;
+  // Shared by the copies of these options.
+  std::shared_ptr<resp::ScriptCache> script_cache = std::make_shared<resp::ScriptCache>();
 
   bool HasTokenlessKeys() const { return !requires_tokens || !tokenless_prefixes.empty(); }
   bool IsTokenlessKey(std::string_view key) const {

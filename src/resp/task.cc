@@ -4,6 +4,7 @@
 #include "common/check.h"
 #include "protocol/operation_traits.h"
 #include "resp/errors.h"
+#include "resp/script_replies.h"
 
 namespace pairkv::resp {
 namespace {
@@ -123,6 +124,7 @@ void WriteCommittedReply(const Plan& plan, Results results, ReplyWriter& writer)
 
 void WriteFailedReply(const Plan& plan, const Result& result, ReplyWriter& writer) {
   if (plan.looks_up_token) return WriteTokenResult(result, writer);
+  if (plan.is_script && HasFailedIndex(result)) return WriteScriptFailure(result, writer);
   if (!plan.is_multi && HasFailedIndex(result)) {
     return commands::FormatFailure(plan.steps[0].command_name, result, writer);
   }

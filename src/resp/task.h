@@ -66,6 +66,7 @@ struct Plan {
   bool has_writes = false;
   bool reads_versions = false;  // The client will rely on the versions in the results.
   bool is_multi = false;
+  bool is_script = false;
   bool retry_conflicts = true;
   bool prefixes_check_failure = false;  // With EXECABORT; see SessionState::NeedsExecAbort.
   bool looks_up_token = false;          // TXN.RESULT, which has no operations and applies nothing.

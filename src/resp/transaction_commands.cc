@@ -141,7 +141,7 @@ void HandleTxnRun(CommandContext& context) {
   if (name_index == arguments.size()) return context.FailArity();
   arguments.erase(arguments.begin(), arguments.begin() + static_cast<ptrdiff_t>(name_index));
   const CommandSpec* spec = context.server.table.FindCommand(arguments[0]);
-  if (spec == nullptr || spec->data_handler == nullptr) {
+  if (spec == nullptr || (spec->data_handler == nullptr && (spec->flags & kRunsScript) == 0)) {
     return context.Fail("ERR TXN.RUN needs a command that reads or writes keys, not " +
                         QuoteArgument(arguments[0]));
   }
