@@ -77,7 +77,7 @@ enum class OpCode : uint8_t {
   kStoreResultRange,
 
   // Only from Transaction::RunScript. They need cluster format 5.
-  kDeclareKey,      // -> found (before).
+  kDeclareKey,      // -> found (after the script).
   kDeclareReadKey,  // -> found. It is no write.
   kRunScript,       // -> value (the script's reply; see ParseScriptReply).
 };

@@ -102,6 +102,10 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
       view = {ValueType::kString, version, mutation.expiry_ms, mutation.value};
       break;
     case MutationType::kPutHash:
+      if (PackedHash::CanHold(mutation.value)) {
+        view = {ValueType::kHash, version, mutation.expiry_ms, mutation.value};
+        break;
+      }
       record->Assign({ValueType::kString});  // Frees the old hash before the new one is built.
       view = {
           ValueType::kHash, version, mutation.expiry_ms, {}, DecodeHash(mutation.value).release()};

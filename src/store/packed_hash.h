@@ -29,6 +29,10 @@ class PackedHash {
   // Returns the first `field_count` pairs of `input`, unless they are incomplete, out of order or
   // beyond the limits.
   static std::optional<std::string_view> Parse(std::string_view input, size_t field_count);
+  // `encoded` is a valid hash as in encoded_hash.h.
+  static bool CanHold(std::string_view encoded) {
+    return encoded.size() <= kMaxBytes && PackedHash(encoded).CountFields() <= kMaxFieldCount;
+  }
 
   void ForEach(const auto& visit) const {
     std::string_view field;

@@ -18,7 +18,8 @@ struct VotedRecord {
   ValueType type = ValueType::kNone;
   uint64_t expiry_ms = 0;  // Both times are on the clock of the key's node.
   uint64_t evaluation_time_ms = 0;
-  PAIRKV_FIELDS(type, expiry_ms, evaluation_time_ms)
+  uint64_t write_version = 0;  // That a write of the key will have.
+  PAIRKV_FIELDS(type, expiry_ms, evaluation_time_ms, write_version)
 };
 
 }  // namespace pairkv

@@ -1,1 +1,1 @@
-pairkv_add_module(transaction pairkv_replication pairkv_snapshot)
+pairkv_add_module(transaction pairkv_replication pairkv_script pairkv_snapshot)

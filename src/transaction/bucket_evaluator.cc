@@ -92,7 +92,9 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
     AppendDeletions(bucket, deletions);
   }
   std::optional<uint64_t> token_time_ms;
+  size_t reserved_bytes = 0;
   for (const OperationView& operation : operations) {
+    if (operation.code == OpCode::kDeclareKey) reserved_bytes += static_cast<size_t>(operation.number);
     if (!token_time_ms && IsWrite(operation.code) && IsTokenKey(operation.key)) {
       token_time_ms = token_clock_.StartRetention(bucket, static_cast<uint64_t>(operation.number));
     }
@@ -114,18 +116,13 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
   Evaluation evaluation =
       evaluator_.Evaluate(bucket.state, resolved.empty() ? operations : resolved, now_ms,
                           node_.memory.GetGrowthErrors(bucket), max_result_bytes, token_time_ms);
-  if (const Verdict verdict = AdmitEvaluation(bucket, evaluation, max_result_bytes);
-      verdict.code != evaluation.verdict.code || verdict.error != evaluation.verdict.error)
-      [[unlikely]] {
-    if (verdict.code == ReplyCode::kOverloaded) responder_.RecordMemoryShortage();
-    return {verdict};
-  }
-  if (bucket.suffix != nullptr && replicator_.HasExcessPreimages(bucket, evaluation.mutations)) {
-    node_.CountEvent("writes_awaiting_image");
-    return {{ReplyCode::kUnavailable}};
-  }
-  if (evaluation.verdict.ok() && !key_count_monitor_.AdmitMutations(table, evaluation.mutations)) {
-    return {{ReplyCode::kUnavailable}, kKeyCountLockedBody};
+  if (evaluation.verdict.error == ErrorCode::kResultTooLarge) [[unlikely]] {
+    evaluation.verdict = RefuseLargeResults(bucket, evaluation.verdict, max_result_bytes);
+  } else if (!evaluation.mutations.empty()) {
+    const size_t deferred_bytes = reserved_bytes != 0 ? reserved_bytes + evaluation.body.size() : 0;
+    if (const auto refusal = FindRefusal(bucket, evaluation.mutations, deferred_bytes)) {
+      return *refusal;
+    }
   }
   if (operations.size() > 1) {
     evaluation.read_stamp =
@@ -146,21 +143,34 @@ size_t BucketEvaluator::GetAdmissibleResultBytes(const Bucket& bucket) const {
   return std::min(GetMaxResultBytes(pool), GetAdmissibleBytes(pool, owned_bytes, kResultCopyCount));
 }
 
-Verdict BucketEvaluator::AdmitEvaluation(Bucket& bucket, const Evaluation& evaluation,
-                                         size_t max_result_bytes) {
-  if (evaluation.verdict.error == ErrorCode::kResultTooLarge) [[unlikely]] {
-    if (max_result_bytes < GetMaxResultBytes(node_.runtime.memory_pool())) {
-      node_.CountEvent("large_results_refused");
-      return {ReplyCode::kOverloaded};
-    }
-    // This bounds the time that a node spends on such evaluations.
-    replicator_.AddPendingBytes(bucket, max_result_bytes);
-    if (max_result_bytes == kMaxResultBytes) return evaluation.verdict;
-    return {ReplyCode::kInvalid, ErrorCode::kBucketFull, evaluation.verdict.failed_index};
+Verdict BucketEvaluator::RefuseLargeResults(Bucket& bucket, const Verdict& verdict,
+                                            size_t max_result_bytes) {
+  if (max_result_bytes < GetMaxResultBytes(node_.runtime.memory_pool())) {
+    node_.CountEvent("large_results_refused");
+    responder_.RecordMemoryShortage();
+    return {ReplyCode::kOverloaded};
   }
-  if (evaluation.mutations.empty()) return evaluation.verdict;
-  if (ImageEncoder::IsAnyAboveShare(bucket.state)) return {ReplyCode::kOverloaded};
-  return replicator_.AdmitEntry(bucket, evaluation.mutations.size());
+  // This bounds the time that a node spends on such evaluations.
+  replicator_.AddPendingBytes(bucket, max_result_bytes);
+  if (max_result_bytes == kMaxResultBytes) return verdict;
+  return {ReplyCode::kInvalid, ErrorCode::kBucketFull, verdict.failed_index};
+}
+
+std::optional<Evaluation> BucketEvaluator::FindRefusal(Bucket& bucket, std::string_view mutations,
+                                                       size_t added_bytes) {
+  const Verdict verdict = ImageEncoder::IsAnyAboveShare(bucket.state)
+                              ? Verdict{ReplyCode::kOverloaded}
+                              : replicator_.AdmitEntry(bucket, mutations.size() + added_bytes);
+  if (!verdict.ok()) [[unlikely]] {
+    if (verdict.code == ReplyCode::kOverloaded) responder_.RecordMemoryShortage();
+    return Evaluation{verdict};
+  }
+  if (bucket.suffix != nullptr && replicator_.HasExcessPreimages(bucket, mutations)) {
+    node_.CountEvent("writes_awaiting_image");
+    return Evaluation{{ReplyCode::kUnavailable}};
+  }
+  if (key_count_monitor_.AdmitMutations(bucket.state.table(), mutations)) return std::nullopt;
+  return Evaluation{{ReplyCode::kUnavailable}, kKeyCountLockedBody};
 }
 
 size_t BucketEvaluator::DeleteExpiredKeys(Bucket& bucket, size_t max_count) {

@@ -38,6 +38,10 @@ class BucketEvaluator {
   // Deletes those keys of `operations` that have expired, then evaluates. No lock conflicts.
   Evaluation Evaluate(Bucket& bucket, OperationSpan operations,
                       std::optional<uint64_t> time_ms = {});
+  // Returns the reply to a write if `bucket` cannot take `mutations` now. `added_bytes` are what
+  // its entry, or that of its outcome, holds beside them.
+  std::optional<Evaluation> FindRefusal(Bucket& bucket, std::string_view mutations,
+                                        size_t added_bytes);
   // Deletes up to `max_count` expired keys that are not locked, and returns their number.
   size_t DeleteExpiredKeys(Bucket& bucket, size_t max_count);
 
@@ -65,9 +69,8 @@ class BucketEvaluator {
  private:
   // Returns the size of the results that the MemoryPool admits for `bucket` now.
   size_t GetAdmissibleResultBytes(const Bucket& bucket) const;
-  // Returns a refusal if the MemoryPool has no room for `evaluation`, whose results were limited to
-  // `max_result_bytes`, and otherwise its own verdict.
-  Verdict AdmitEvaluation(Bucket& bucket, const Evaluation& evaluation, size_t max_result_bytes);
+  // Returns the verdict for an evaluation that has failed with `verdict` at `max_result_bytes`.
+  Verdict RefuseLargeResults(Bucket& bucket, const Verdict& verdict, size_t max_result_bytes);
   void AppendDeletions(Bucket& bucket, const ByteBuffer& deletions);
 
   NodeContext& node_;

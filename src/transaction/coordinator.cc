@@ -283,10 +283,12 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
       RefuseAttempt(attempt, {ReplyCode::kOverloaded});
       return false;
     }
-    return predecessor || !attempt.round->MayHaveExpiredKey()
-               ? CommitIfResultsFit(attempt, home, evaluation,
-                                    attempt.round->GetCommitTime(time_ms))
-               : AlignEvaluationTimes(attempt, home, evaluation, time_ms);
+    if (!predecessor && attempt.round->MayHaveExpiredKey()) {
+      return AlignEvaluationTimes(attempt, home, evaluation, time_ms);
+    }
+    const CommitTime time = attempt.round->GetCommitTime(time_ms);
+    return transaction.script() ? RunScript(attempt, home, evaluation, time)
+                                : CommitIfResultsFit(attempt, home, evaluation, time);
   }
   return ReportFailure(attempt, home, evaluation);
 }
@@ -378,8 +380,8 @@ bool Coordinator::AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Eva
   return true;
 }
 
-bool Coordinator::RestartRound(Attempt& attempt) {
-  context_.node.CountEvent("rounds_repeated_for_expiry");
+bool Coordinator::RestartRound(Attempt& attempt, std::string_view event) {
+  context_.node.CountEvent(event);
   EndRound(attempt);
   if (context_.GetTime() - attempt.arrival_time < context_.tuning.max_wait) return true;
   RefuseAttempt(attempt, {ReplyCode::kUnavailable});
@@ -409,6 +411,34 @@ bool Coordinator::WaitForLock(Attempt& attempt, Bucket& home, const LockConflict
                          context_.EncodeConflict(conflict, home_operations));
 }
 
+bool Coordinator::RunScript(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                            const CommitTime& time) {
+  SplitTransaction& transaction = *attempt.transaction;
+  results_.Reset(kMaxIdleBufferBytes);
+  ScriptRun run{{{ReplyCode::kInvalid, ErrorCode::kResultTooLarge}}};
+  if (attempt.round->MergeResults(evaluation.body, time, results_)) {
+    run = context_.scripts.RunScript(home, transaction.operations(), *transaction.script(),
+                                     {.body = results_.view(), .mutations = evaluation.mutations},
+                                     time);
+  }
+  for (const auto& [index, byte_count] : run.missing_reservations) {
+    transaction.SetReservedBytes(index, byte_count);
+  }
+  if (!run.missing_reservations.empty()) return RestartRound(attempt, "rounds_repeated_for_growth");
+  if (run.evaluation.verdict.ok() && (run.has_writes() || transaction.results_bucket())) {
+    AppendDecision(attempt, home, run.evaluation, time, std::move(run.deferred_writes));
+    return false;
+  }
+  // A later primary of the home may have changed its keys, or released the locks.
+  if (IsPlanted(PlantedBug::kUnconfirmedScriptReply)) {
+    context_.Respond(attempt.caller, run.evaluation.verdict, run.evaluation.body);
+  } else {
+  context_.RespondWhenCommitted(home, attempt.caller, run.evaluation, /*has_written=*/false);
+  }
+  AbortAttempt(attempt);
+  return false;
+}
+
 // The size of the results is unknown when the request is admitted, and when its token is prepared.
 bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                                      const CommitTime& time) {
@@ -431,16 +461,11 @@ bool Coordinator::CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evalu
 
 void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                                 const CommitTime& time) {
-  PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure() &&
-                   !attempt.round->end_index(),
-               "commit without votes in bucket={} epoch={}", home.id, home.primary_epoch);
   results_.Reset(kMaxIdleBufferBytes);
   if (!attempt.round->MergeResults(evaluation.body, time, results_)) {
     return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
   }
-  const AttemptId id = attempt.round->id();
-  CommitDecision decision = attempt.transaction->BuildDecision(id);
-  decision.time = time;
+  std::vector<DeferredWrite> deferred_writes;
   std::string_view mutations = evaluation.mutations;
   std::string joined_mutations;
   if (const OperationList& operations = attempt.transaction->operations();
@@ -449,11 +474,25 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
     // The caller then merges fewer blocks.
     if (!writes) return RefuseAttempt(attempt, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge});
     mutations = joined_mutations.append(mutations).append(FindDeferredMutations(*writes, home.id));
-    decision.deferred_writes = *std::move(writes);
+    deferred_writes = *std::move(writes);
   }
-  const bool are_results_stored = context_.CanStoreResults(home, results_.view());
+  AppendDecision(attempt, home, {.body = results_.view(), .mutations = mutations}, time,
+                 std::move(deferred_writes));
+}
+
+void Coordinator::AppendDecision(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                                 const CommitTime& time,
+                                 std::vector<DeferredWrite> deferred_writes) {
+  PAIRKV_CHECK(attempt.state() == kVoting && attempt.HasAllVotes() && !attempt.round->failure() &&
+                   !attempt.round->end_index(),
+               "commit without votes in bucket={} epoch={}", home.id, home.primary_epoch);
+  const AttemptId id = attempt.round->id();
+  CommitDecision decision = attempt.transaction->BuildDecision(id);
+  decision.time = time;
+  decision.deferred_writes = std::move(deferred_writes);
+  const bool are_results_stored = context_.CanStoreResults(home, evaluation.body);
   context_.evaluator.AppendWrite(
-      home, attempt.caller, mutations, results_.view(),
+      home, attempt.caller, evaluation.mutations, evaluation.body,
       attempt.transaction->parts().size() > 1 ? std::optional(std::move(decision)) : std::nullopt);
   retries_.RemoveAttempt(attempt, /*has_committed=*/true);
   EndRound(attempt, /*has_committed=*/true);
@@ -461,7 +500,7 @@ void Coordinator::CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation
   ++commit_counter_;
   if (IsPlanted(PlantedBug::kCommitBeforeDecisionSync)) announcer_.AnnounceCommit(home, id);
   context_.replicator.WhenCommitted(
-      home, results_.view(),
+      home, evaluation.body,
       [this, id, are_results_stored, caller = attempt.caller, ticket = attempt.ticket, &home](
           CommitStatus status, std::string_view results) {
         if (status == CommitStatus::kEpochEnded) {

@@ -55,7 +55,7 @@ class Coordinator {
   bool TakeStep(Attempt& attempt);
   // Returns true if the queues let `attempt` decide once it has its votes.
   bool PassQueues(Attempt& attempt, Bucket& home);
-  // These seven return true if `attempt` can take another step.
+  // These eight return true if `attempt` can take another step.
   bool RefuseOrRestart(Attempt& attempt, const Bucket& home, const Verdict& verdict,
                        std::string_view body);
   bool DecideAttempt(Attempt& attempt, Bucket& home);
@@ -68,11 +68,17 @@ class Coordinator {
   // `evaluation` is that of the home's part at `now_ms`, and the votes are for other times.
   bool AlignEvaluationTimes(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                             uint64_t now_ms);
-  bool RestartRound(Attempt& attempt);
+  bool RestartRound(Attempt& attempt, std::string_view event = "rounds_repeated_for_expiry");
+  // `evaluation` is that of the home's part, and every vote is valid at `time`.
+  bool RunScript(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                 const CommitTime& time);
   bool CommitIfResultsFit(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                           const CommitTime& time);
   void CommitAttempt(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
                      const CommitTime& time);
+  // `evaluation` has the results of the whole request, and the mutations of the home.
+  void AppendDecision(Attempt& attempt, Bucket& home, const Evaluation& evaluation,
+                      const CommitTime& time, std::vector<DeferredWrite> deferred_writes);
   void RefuseAttempt(Attempt& attempt, const Verdict& verdict, std::string_view body = {});
   void AbortAttempt(Attempt& attempt);
 

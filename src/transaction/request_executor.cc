@@ -13,6 +13,16 @@
 namespace pairkv {
 namespace {
 
+using OperationBuckets = absl::InlinedVector<BucketId, 8>;
+
+OperationBuckets ComputeBuckets(OperationSpan operations, size_t bucket_count) {
+  OperationBuckets buckets;
+  for (const OperationView& operation : operations) {
+    buckets.push_back(ComputeBucket(operation.key, bucket_count));
+  }
+  return buckets;
+}
+
 Freshness GetFreshness(ExecuteMode mode, OperationSpan operations) {
   if (mode != ExecuteMode::kUnconfirmed) return Freshness::kConfirmed;
   return operations.size() == 1 && operations[0].code == OpCode::kGet &&
@@ -111,14 +121,12 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   if (const Verdict verdict = ValidateRequest(operations); !verdict.ok()) {
     return context_.Respond(call.caller, verdict);
   }
-  if (HasScript(operations) || (HasRangeTokens(operations) &&
-                                context_.node.cluster_format_version < kVersion5FormatVersion)) {
+  if ((HasRangeTokens(operations) || HasScript(operations)) &&
+      context_.node.cluster_format_version < kVersion5FormatVersion) {
     return context_.RefuseMalformed(call.caller);
   }
-  absl::InlinedVector<BucketId, 8> buckets;
-  for (const OperationView& operation : operations) {
-    buckets.push_back(ComputeBucket(operation.key, context_.node.map.bucket_count()));
-  }
+  if (HasScript(operations)) return RunScript(call, bucket, operations);
+  const OperationBuckets buckets = ComputeBuckets(operations, context_.node.map.bucket_count());
   const auto home_count = static_cast<size_t>(std::ranges::count(buckets, bucket.id));
   const ExecuteMode mode = call.request.mode;
   const bool has_writes = HasWrites(operations);
@@ -138,11 +146,35 @@ void RequestExecutor::RunOperations(const Call& call, Bucket& bucket) {
   }
 }
 
-void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations) {
+void RequestExecutor::RunScript(const Call& call, Bucket& home, OperationList& operations) {
+  const bool has_range_tokens = HasRangeTokens(operations);
+  const OperationView script = operations.back();
+  operations.pop_back();
+  const OperationBuckets buckets = ComputeBuckets(operations, context_.node.map.bucket_count());
+  const auto key_buckets = std::span(buckets).last(
+      static_cast<size_t>(std::ranges::count_if(operations, IsDeclaration, &OperationView::code)));
+  const ExecuteMode mode = call.request.mode;
+  // No participant could rebuild the decision of a lost home, so that home must have a declared key.
+  if (has_range_tokens || (mode != ExecuteMode::kPlain && mode != ExecuteMode::kFollowsConflict) ||
+      (!key_buckets.empty() && std::ranges::count(key_buckets, home.id) == 0)) {
+    return context_.RefuseMalformed(call.caller);
+  }
+  if (const Verdict verdict = context_.scripts.AdmitScript(script); !verdict.ok()) {
+    return context_.Respond(call.caller, verdict);
+  }
+  if (std::ranges::count(buckets, home.id) == std::ssize(buckets)) {
+    return RunWrite(call, home, operations, &script);
+  }
+  coordinator_.StartAttempt(call.caller, home, call.request.body, buckets, mode);
+}
+
+void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan operations,
+                               const OperationView* script) {
   if (IsPastDeadline(call.caller, context_.node.runtime)) {
     return context_.Respond(call.caller, {ReplyCode::kNotApplied});
   }
-  if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations)) {
+  const uint64_t time_ms = context_.node.GetUnixTimeMs();
+  if (const auto conflict = context_.evaluator.FindLockConflict(bucket, operations, time_ms)) {
     const ReplyCode code = lock_waiters_.TryWait(
         bucket, *conflict, call.lock_wait,
         {.ignores_pending = call.request.mode == ExecuteMode::kFollowsConflict,
@@ -153,7 +185,11 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
     return context_.Respond(call.caller, {code, ErrorCode::kNone, conflict->operation_index},
                             context_.EncodeConflict(*conflict, operations));
   }
-  const Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations);
+  Evaluation evaluation = context_.evaluator.Evaluate(bucket, operations, time_ms);
+  if (script != nullptr && evaluation.verdict.ok()) {
+    evaluation =
+        context_.scripts.RunScript(bucket, operations, *script, evaluation, {time_ms}).evaluation;
+  }
   const bool has_written = !evaluation.mutations.empty();
   if (has_written && std::ranges::any_of(operations, StoresResults, &OperationView::code)) {
     const Verdict verdict = context_.AdmitTokenResults(bucket, evaluation.body.size());

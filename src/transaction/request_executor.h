@@ -39,7 +39,11 @@ class RequestExecutor {
   // Returns a callback that has its own copy of the body of `call`, and runs it again.
   LockWaiters::ResumeCallback SaveCall(const Call& call);
   void RunOperations(const Call& call, Bucket& bucket);
-  void RunWrite(const Call& call, Bucket& bucket, OperationSpan operations);
+  // `operations` end with an OpCode::kRunScript, which this removes.
+  void RunScript(const Call& call, Bucket& home, OperationList& operations);
+  // `script` is null, or follows `operations`.
+  void RunWrite(const Call& call, Bucket& bucket, OperationSpan operations,
+                const OperationView* script = nullptr);
   void ResolveRequest(const Call& call, Bucket& bucket);
   void ScanKeys(const Call& call, Bucket& bucket);
   void VerifyCopies(const Caller& caller, Bucket& bucket);

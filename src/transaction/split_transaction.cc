@@ -8,9 +8,14 @@
 #include "common/planted_bug.h"
 #include "protocol/operation_traits.h"
 #include "protocol/relative_ttl.h"
+#include "store/voted_record.h"
+#include "protocol/script_request.h"
 
 namespace pairkv {
 namespace {
+
+// What a participant reserves for the growth of each declared key, unless a run has needed more.
+constexpr int64_t kDefaultReservedBytes = 4096;
 
 // A TTL counts from the evaluation, which must not be earlier than the request.
 bool IsRepeatable(const OperationView& left, const OperationView& right) {
@@ -23,12 +28,18 @@ SplitTransaction::SplitTransaction(BucketId home, std::string_view body,
                                    std::span<const BucketId> buckets, bool unlocks_reads)
     : body_(body) {
   Decoder(body_).Read(operations_);
+  if (HasScript(operations_)) {
+    script_ = operations_.back();
+    operations_.pop_back();
+  }
   is_read_only_ = !HasWrites(operations_);
   for (size_t index = 0; index < buckets.size(); ++index) {
     if (buckets[index] == home) continue;
     OperationView& operation = operations_[index];
     if (operation.code == OpCode::kStoreResults) results_bucket_ = buckets[index];
     if (operation.code == OpCode::kGetTtl) operation.flags |= kReturnEvaluationTime;
+    if (IsDeclaration(operation.code)) operation.flags |= kReturnRecord;
+    if (operation.code == OpCode::kDeclareKey) operation.number = kDefaultReservedBytes;
     needs_commit_time_ |= SetsRelativeTtl(operation);
   }
   GroupByBucket(buckets, order_, parts_);

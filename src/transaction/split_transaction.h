@@ -25,7 +25,7 @@ class SplitTransaction {
     uint32_t size() const { return end - begin; }
   };
 
-  // `body` is a valid sequence of operations, and `buckets` has the bucket of each. The part of
+  // `body` is a valid sequence of operations, and `buckets` has the bucket of each but a kRunScript. The part of
   // `home` may be empty, and must be with `unlocks_reads`.
   SplitTransaction(BucketId home, std::string_view body, std::span<const BucketId> buckets,
                    bool unlocks_reads);
@@ -38,6 +38,8 @@ class SplitTransaction {
   bool needs_commit_time() const { return needs_commit_time_; }
   // The participant that stores the results for a token, if any.
   std::optional<BucketId> results_bucket() const { return results_bucket_; }
+  // The request's OpCode::kRunScript, which is not among `operations` and in no part.
+  const std::optional<OperationView>& script() const { return script_; }
   const OperationList& operations() const { return operations_; }
   const OperationOrder& order() const { return order_; }
   std::span<const Part> parts() const { return parts_; }  // Sorted by bucket.
@@ -53,6 +55,8 @@ class SplitTransaction {
   // Returns true if the participants' prepares for `earlier` are valid for this transaction too.
   bool HasSamePrepares(const SplitTransaction& earlier) const;
   CommitDecision BuildDecision(const AttemptId& attempt) const;
+  // For the prepares that follow. `index` is that of a participant's OpCode::kDeclareKey.
+  void SetReservedBytes(size_t index, int64_t byte_count) { operations_[index].number = byte_count; }
 
  private:
   // Gives the keys of each part that are not written an unlocked part of their own.
@@ -61,6 +65,7 @@ class SplitTransaction {
 
   const std::string body_;
   OperationList operations_;
+  std::optional<OperationView> script_;
   OperationOrder order_;
   absl::InlinedVector<Part, 4> parts_;
   size_t home_part_index_ = 0;

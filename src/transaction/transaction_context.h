@@ -6,6 +6,7 @@
 
 #include "protocol/operation_traits.h"
 #include "transaction/bucket_evaluator.h"
+#include "transaction/script_runner.h"
 
 namespace pairkv {
 
@@ -77,6 +78,7 @@ class TransactionContext {
   Replicator& replicator;
   Responder& responder;
   BucketEvaluator evaluator{node, peers, replicator, responder};
+  ScriptRunner scripts{node, evaluator};
   MemoryAccount vote_memory{node.runtime.memory_pool()};  // Of the results that homes hold.
 
  private:
