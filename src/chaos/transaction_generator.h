@@ -17,6 +17,7 @@ struct PlannedCall {
   std::optional<int64_t> expected_sum;
   // What the caller received with the versions that its first operations check.
   std::vector<std::optional<checker::ValueDigest>> assumed_values;
+  bool runs_as_script = false;
 };
 
 // The keys and the function of one Client::Update.

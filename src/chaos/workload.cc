@@ -1,7 +1,9 @@
 #include "chaos/workload.h"
 
+#include <algorithm>
 #include <deque>
 
+#include "chaos/script_executor.h"
 #include "chaos/transaction_generator.h"
 #include "chaos/update_call.h"
 
@@ -86,8 +88,11 @@ class RecordingWorkload final : public Workload {
     if (generator_.Draw(100) < options_.unconfirmed_read_percent) {
       return generator_.GenerateUnconfirmedRead(generation);
     }
-    return generator_.Draw(100) < options_.bulk_percent ? generator_.GenerateBulkCall(generation)
-                                                        : generator_.GenerateCall(generation);
+    if (generator_.Draw(100) < options_.bulk_percent) return generator_.GenerateBulkCall(generation);
+    PlannedCall call = generator_.GenerateCall(generation);
+    call.runs_as_script = options_.script_percent > 0 && CanRunAsScript(call.operations) &&
+                          generator_.Draw(100) < options_.script_percent;
+    return call;
   }
 
   checker::Transaction DescribeCall(const PlannedCall& call) const {
@@ -120,7 +125,11 @@ class RecordingWorkload final : public Workload {
     return !session.update && generator_.PrepareRetry(result, session.call);
   }
 
-  void Send(Session& session) { Send(session, generator_.Draw(executors_.size())); }
+  // RESP does not report the versions of a script's keys.
+  void Send(Session& session) {
+    const size_t native_count = std::min(executors_.size(), options_.first_fixed_node_executor);
+    Send(session, generator_.Draw(session.call.runs_as_script ? native_count : executors_.size()));
+  }
 
   void Send(Session& session, size_t executor_index) {
     const PlannedCall& call = session.call;
@@ -129,7 +138,8 @@ class RecordingWorkload final : public Workload {
     record.can_fail_over = executor_index < options_.first_fixed_node_executor;
     ++session.pending_count;
     ++pending_count_;
-    executors_[executor_index](
+    const TransactionExecutor& executor = executors_[executor_index];
+    (call.runs_as_script ? MakeScriptExecutor(executor) : executor)(
         call.operations, call.options,
         [this, &session, index, executor_index](const Result& result) {
           checker::RecordResult(result, ReadClock(), history_.transactions[index]);

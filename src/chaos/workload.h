@@ -37,6 +37,8 @@ struct WorkloadOptions {
   size_t unconfirmed_read_percent = 5;  // The share of the other calls.
   // The share of the remaining calls, which grow one bucket to megabytes and thousands of keys.
   size_t bulk_percent = 0;
+  // The share of the calls that run as a script with the same effect, if one has it.
+  size_t script_percent = 0;
   Duration max_think_time = std::chrono::milliseconds(20);  // Between two calls of a session.
   // Fresh keys replace the current ones this often, which bounds the length of lists. The keys of
   // earlier generations are still read. The generation is the clock's value divided by this.

@@ -27,7 +27,7 @@ absl::StatusOr<StoredValues> ReadStoredValues(BackupStorage& storage, BackupNumb
 // Must outlive the last event of the simulation.
 class LedgerLoad {
  public:
-  LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time);
+  LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time, double script_probability = 0);
 
   void Stop() { is_running_ = false; }
   // Checks that `values` has whole transactions only, all that returned before `start_time`, and
@@ -55,6 +55,7 @@ class LedgerLoad {
   SimCluster& cluster_;
   SimRandom& random_;
   Duration max_think_time_;
+  double script_probability_;
   bool is_running_ = true;
   std::deque<Call> calls_;  // By ID.
 };

@@ -137,6 +137,9 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"abort_on_lost_reply", PlantedBug::kAbortOnLostReply},
       {"unconfirmed_recovery_answer", PlantedBug::kUnconfirmedRecoveryAnswer},
       {"unconfirmed_decision_ack", PlantedBug::kUnconfirmedDecisionAck},
+      {"script_shares_locks", PlantedBug::kScriptSharesLocks},
+      {"inherited_decision_omits_writes", PlantedBug::kInheritedDecisionOmitsWrites},
+      {"cut_ignores_deferred_writes", PlantedBug::kCutIgnoresDeferredWrites},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }

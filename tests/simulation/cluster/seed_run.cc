@@ -91,6 +91,7 @@ WorkloadOptions DrawWorkloadOptions(SimRandom& random, int64_t time_scale) {
   options.keys_per_kind = random.DrawInteger(2, 5);
   options.update_percent = random.DrawElement<size_t>({0, 10, 10, 50, 95});
   options.unconfirmed_read_percent = random.DrawElement<size_t>({0, 5, 5, 5, 70});
+  options.script_percent = random.DrawElement<size_t>({0, 0, 25, 90});
   // Between 200 and 800 calls per second in total, if each call took no time.
   options.max_think_time = static_cast<int64_t>(options.session_count) *
                            random.DrawDuration(Duration(2500), milliseconds(10));
