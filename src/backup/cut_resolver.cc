@@ -62,7 +62,7 @@ SharedResultsByBucket IndexSharedResults(std::span<const SnapshotSummary> summar
 CommitRecord AddSharedResults(CommitRecord commit, const UndecidedWrite& write, BucketId bucket,
                               const SharedResultsByBucket& shared, std::string& buffer) {
   const auto home = shared.find({write.attempt, write.attempt.home});
-  if (home == shared.end()) return commit;
+  if (home == shared.end() || IsPlanted(PlantedBug::kCutIgnoresDeferredWrites)) return commit;
   commit.deferred_mutations = FindDeferredMutations(home->second->deferred_writes, bucket);
   if (write.buckets.empty()) return commit;
   std::vector<Decoder> bucket_results;

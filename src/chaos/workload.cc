@@ -88,7 +88,8 @@ class RecordingWorkload final : public Workload {
     if (generator_.Draw(100) < options_.unconfirmed_read_percent) {
       return generator_.GenerateUnconfirmedRead(generation);
     }
-    if (generator_.Draw(100) < options_.bulk_percent) return generator_.GenerateBulkCall(generation);
+    if (generator_.Draw(100) < options_.bulk_percent)
+      return generator_.GenerateBulkCall(generation);
     PlannedCall call = generator_.GenerateCall(generation);
     call.runs_as_script = options_.script_percent > 0 && CanRunAsScript(call.operations) &&
                           generator_.Draw(100) < options_.script_percent;

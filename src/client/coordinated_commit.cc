@@ -17,6 +17,7 @@ void CoordinatedCommit::SetTransaction(std::span<const Operation> operations,
   operations_ = operations;
   buckets_ = buckets;
   guard_count_ = guard_count;
+  validates_reads_ &= !HasScript(operations);
 }
 
 bool CoordinatedCommit::ChooseHome() {

@@ -69,8 +69,8 @@ enum class PlantedBug {
   kStampIgnoresReservedVersion,  // A read stamp stays the same after a write at a reserved version.
   kOnePartialVote,               // The home takes the primary's partial vote for a whole one.
   kTokenIgnoresHorizon,          // A token whose record has been deleted counts as unused.
-  kOutcomeOmitsResults,  // A bucket that has committed votes without the results for a token.
-  kScriptSharesLocks,      // A participant takes shared locks for a script that may write.
+  kOutcomeOmitsResults,     // A bucket that has committed votes without the results for a token.
+  kScriptSharesLocks,       // A participant takes shared locks for a script that may write.
   kUnconfirmedScriptReply,  // A script without writes replies without a confirmation of its epoch.
   kInheritedDecisionOmitsWrites,  // A later primary of the home announces no deferred writes.
   kCutIgnoresDeferredWrites,      // A backup leaves out those of a prepared write.

@@ -71,7 +71,8 @@ std::deque<std::string_view> ValueUploader::ListLargeValues(BucketId bucket,
   std::vector<OperationView> views;
   if (!Decode(operations, views)) return values;
   for (const OperationView& operation : views) {
-    if (IsWrite(operation.code) && operation.code != OpCode::kRunScript && operation.value.size() > max_small_bytes_ / kValueBytesDivisor &&
+    if (IsWrite(operation.code) && operation.code != OpCode::kRunScript &&
+        operation.value.size() > max_small_bytes_ / kValueBytesDivisor &&
         operation.value.size() <= kMaxValueBytes &&
         ComputeBucket(operation.key, context_.map.bucket_count()) == bucket) {
       values.push_back(operation.value);

@@ -107,6 +107,8 @@ bool DeclaredKeys::EvaluateOperation(const Operation& operation, size_t key_inde
   }
   if (view.code == OpCode::kHashGetAll) ChargeWholeValue(key);
   sandbox.ChargeSteps(key.field_count() / 64);  // Another bucket's hash is searched linearly.
+  evaluator_.set_now_ms(input_->now_ms +
+                        static_cast<uint64_t>(input_->keys[key_index].clock_offset_ms));
   const OperationEvaluation evaluation =
       evaluator_.EvaluateOperation(view, key, input_->keys[key_index].growth_error);
   if (evaluation.error != ErrorCode::kNone || !evaluation.has_passed) {

@@ -20,6 +20,8 @@ struct ScriptKey {
   ErrorCode growth_error = ErrorCode::kNone;
   // If true, the key's mutations are one kPut, kPutHash or kDelete, which needs no previous value.
   bool needs_whole_value = false;
+  // Converts ScriptInput::now_ms to the clock of the key's node, from which its TTL counts.
+  int64_t clock_offset_ms = 0;
 };
 
 struct ScriptInput {

@@ -202,11 +202,11 @@ ErrorCode Evaluator::EvaluateDeclaration(const OperationView& operation, StagedK
   if (results_.size() + key.value_bytes() > kMaxScriptBytes) return ErrorCode::kValueTooLarge;
   result_value_.Reset(kMaxIdleBufferBytes);
   Encoder encoder(result_value_);
-  encoder.Write(VotedRecord{key.type(), key.expiry_ms(), now_ms_});
+  encoder.Write(VotedRecord{key.type(), key.expiry_ms(), now_ms_, write_version_});
   key.type() == ValueType::kHash ? key.EncodeFields(encoder)
                                  : result_value_.Append(key.GetString());
   result.value = result_value_.view();
-  if (IsWrite(operation.code)) {
+  if (IsWrite(operation.code) && !IsPlanted(PlantedBug::kScriptSharesLocks)) {
     Encoder(mutations_)
         .Write(Mutation{.type = MutationType::kLock,
                         .key = operation.key,

@@ -71,6 +71,8 @@ class Evaluator {
   void StartOperations(uint64_t now_ms);
   OperationEvaluation EvaluateOperation(const OperationView& operation, StagedKey& key,
                                         ErrorCode growth_error);
+  // For the operations that follow.
+  void set_now_ms(uint64_t now_ms) { now_ms_ = now_ms; }
 
   WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
   const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }

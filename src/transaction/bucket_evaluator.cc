@@ -94,7 +94,8 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
   std::optional<uint64_t> token_time_ms;
   size_t reserved_bytes = 0;
   for (const OperationView& operation : operations) {
-    if (operation.code == OpCode::kDeclareKey) reserved_bytes += static_cast<size_t>(operation.number);
+    if (operation.code == OpCode::kDeclareKey)
+      reserved_bytes += static_cast<size_t>(operation.number);
     if (!token_time_ms && IsWrite(operation.code) && IsTokenKey(operation.key)) {
       token_time_ms = token_clock_.StartRetention(bucket, static_cast<uint64_t>(operation.number));
     }

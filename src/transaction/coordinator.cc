@@ -433,7 +433,7 @@ bool Coordinator::RunScript(Attempt& attempt, Bucket& home, const Evaluation& ev
   if (IsPlanted(PlantedBug::kUnconfirmedScriptReply)) {
     context_.Respond(attempt.caller, run.evaluation.verdict, run.evaluation.body);
   } else {
-  context_.RespondWhenCommitted(home, attempt.caller, run.evaluation, /*has_written=*/false);
+    context_.RespondWhenCommitted(home, attempt.caller, run.evaluation, /*has_written=*/false);
   }
   AbortAttempt(attempt);
   return false;

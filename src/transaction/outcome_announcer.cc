@@ -190,7 +190,12 @@ void OutcomeAnnouncer::SendDecisions(const OutcomeRecord& outcome, const BucketL
   const Urgency urgency =
       outcome.decision.attempt.is_one_round() ? Urgency::kLazy : Urgency::kImmediate;
   for (const BucketId bucket : buckets) {
-    context_.SendToPrimary(bucket, BuildCommit(outcome, bucket), urgency);
+    Decision decision = BuildCommit(outcome, bucket);
+    if (IsPlanted(PlantedBug::kInheritedDecisionOmitsWrites) &&
+        decision.attempt.epoch != context_.node.map.GetRoute(decision.attempt.home).epoch) {
+      decision.deferred_mutations = {};
+    }
+    context_.SendToPrimary(bucket, decision, urgency);
   }
 }
 

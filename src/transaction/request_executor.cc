@@ -154,7 +154,8 @@ void RequestExecutor::RunScript(const Call& call, Bucket& home, OperationList& o
   const auto key_buckets = std::span(buckets).last(
       static_cast<size_t>(std::ranges::count_if(operations, IsDeclaration, &OperationView::code)));
   const ExecuteMode mode = call.request.mode;
-  // No participant could rebuild the decision of a lost home, so that home must have a declared key.
+  // No participant could rebuild the decision of a lost home, so that home must have a declared
+  // key.
   if (has_range_tokens || (mode != ExecuteMode::kPlain && mode != ExecuteMode::kFollowsConflict) ||
       (!key_buckets.empty() && std::ranges::count(key_buckets, home.id) == 0)) {
     return context_.RefuseMalformed(call.caller);

@@ -13,14 +13,6 @@ namespace {
 
 constexpr uint64_t kScriptStepsPerMicrosecond = 200;
 
-// 0 stays 0, which stands for no expiry.
-uint64_t ShiftExpiry(uint64_t expiry_ms, int64_t offset_ms) {
-  if (expiry_ms == 0) return 0;
-  int64_t shifted_ms = 0;
-  if (__builtin_add_overflow(expiry_ms, offset_ms, &shifted_ms)) return INT64_MAX;
-  return static_cast<uint64_t>(std::max<int64_t>(shifted_ms, 1));
-}
-
 }  // namespace
 
 Verdict ScriptRunner::AdmitScript(const OperationView& script) {
@@ -110,15 +102,16 @@ bool ScriptRunner::ReadKeys(const Bucket& home, OperationSpan operations,
       Encoder(results_).Write(result);
       continue;
     }
-    script::ScriptKey& key = keys_.emplace_back(script::ScriptKey{
-        .key = operation.key,
-        .growth_error = static_cast<ErrorCode>(result.number),
-        .needs_whole_value = (operation.flags & kReturnRecord) != 0});
+    script::ScriptKey& key = keys_.emplace_back(
+        script::ScriptKey{.key = operation.key,
+                          .growth_error = static_cast<ErrorCode>(result.number),
+                          .needs_whole_value = (operation.flags & kReturnRecord) != 0});
     Declaration& declaration = declarations_.emplace_back(
         Declaration{{result.found, result.log2_write_rate, result.version}});
     if (!key.needs_whole_value) {
       key.record = home.state.table().Find(operation.key);
-      declaration.write_version = home.state.table().ToClientVersion(home.state.position().index + 1);
+      declaration.write_version =
+          home.state.table().ToClientVersion(home.state.position().index + 1);
       continue;
     }
     Decoder value(result.value);
@@ -128,9 +121,8 @@ bool ScriptRunner::ReadKeys(const Bucket& home, OperationSpan operations,
     uint64_t key_time_ms = voted.evaluation_time_ms + time.GetDelayMs(voted.evaluation_time_ms);
     if (voted.expiry_ms != 0) key_time_ms = std::min(key_time_ms, voted.expiry_ms - 1);
     declaration.write_version = voted.write_version;
-    declaration.clock_offset_ms = static_cast<int64_t>(key_time_ms - time.unix_time_ms);
-    key.record = {voted.type, result.version, ShiftExpiry(voted.expiry_ms, -declaration.clock_offset_ms),
-                  value.remaining()};
+    key.clock_offset_ms = static_cast<int64_t>(key_time_ms - time.unix_time_ms);
+    key.record = {voted.type, result.version, voted.expiry_ms, value.remaining()};
   }
   return true;
 }
@@ -146,7 +138,8 @@ void ScriptRunner::AppendResults(const script::ScriptOutput& output) {
       }
       result.found = key.exists();
       result.version = key.version();
-    } else if (const auto first = std::ranges::find(keys_, keys_[index].key, &script::ScriptKey::key);
+    } else if (const auto first =
+                   std::ranges::find(keys_, keys_[index].key, &script::ScriptKey::key);
                first - keys_.begin() < static_cast<ptrdiff_t>(index)) {
       result = declarations_[static_cast<size_t>(first - keys_.begin())].result;
     }
@@ -171,13 +164,7 @@ void ScriptRunner::AddDeferredWrite(OperationSpan operations, size_t key_index,
   if (write == run.deferred_writes.end() || write->bucket != bucket) {
     write = run.deferred_writes.insert(write, {bucket});
   }
-  const int64_t offset_ms = declarations_[key_index].clock_offset_ms;
-  if (mutation.expiry_ms == 0 || offset_ms == 0) {
-    write->mutations += mutations;
-    return;
-  }
-  mutation.expiry_ms = ShiftExpiry(mutation.expiry_ms, offset_ms);
-  write->mutations += EncodeToString(mutation);
+  write->mutations += mutations;
 }
 
 }  // namespace pairkv

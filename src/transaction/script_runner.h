@@ -31,8 +31,8 @@ class ScriptRunner {
   // Precedes any lock for `script`, a valid OpCode::kRunScript. Caches its source.
   Verdict AdmitScript(const OperationView& script);
 
-  // `operations` precede `script` in the request. `declared` has the results of all of them, and the
-  // mutations of the home's. Every key is unexpired at `time`, and those of other buckets are
+  // `operations` precede `script` in the request. `declared` has the results of all of them, and
+  // the mutations of the home's. Every key is unexpired at `time`, and those of other buckets are
   // locked. The caller appends the entry in the same callback.
   ScriptRun RunScript(Bucket& home, OperationSpan operations, const OperationView& script,
                       const Evaluation& declared, const CommitTime& time);
@@ -41,7 +41,6 @@ class ScriptRunner {
   struct Declaration {
     ResultView result;  // Without the record.
     uint64_t write_version = 0;
-    int64_t clock_offset_ms = 0;  // Converts a time of the script to the clock of the key's node.
   };
 
   // Fills `keys_` and `declarations_`, and starts `results_` with those of the token. Returns false

@@ -8,8 +8,8 @@
 #include "common/planted_bug.h"
 #include "protocol/operation_traits.h"
 #include "protocol/relative_ttl.h"
-#include "store/voted_record.h"
 #include "protocol/script_request.h"
+#include "store/voted_record.h"
 
 namespace pairkv {
 namespace {

@@ -25,8 +25,8 @@ class SplitTransaction {
     uint32_t size() const { return end - begin; }
   };
 
-  // `body` is a valid sequence of operations, and `buckets` has the bucket of each but a kRunScript. The part of
-  // `home` may be empty, and must be with `unlocks_reads`.
+  // `body` is a valid sequence of operations, and `buckets` has the bucket of each but a
+  // kRunScript. The part of `home` may be empty, and must be with `unlocks_reads`.
   SplitTransaction(BucketId home, std::string_view body, std::span<const BucketId> buckets,
                    bool unlocks_reads);
   SplitTransaction(const SplitTransaction&) = delete;
@@ -56,7 +56,9 @@ class SplitTransaction {
   bool HasSamePrepares(const SplitTransaction& earlier) const;
   CommitDecision BuildDecision(const AttemptId& attempt) const;
   // For the prepares that follow. `index` is that of a participant's OpCode::kDeclareKey.
-  void SetReservedBytes(size_t index, int64_t byte_count) { operations_[index].number = byte_count; }
+  void SetReservedBytes(size_t index, int64_t byte_count) {
+    operations_[index].number = byte_count;
+  }
 
  private:
   // Gives the keys of each part that are not written an unlocked part of their own.

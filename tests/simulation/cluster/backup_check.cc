@@ -20,7 +20,8 @@ class BackupCheck final : public BackgroundCheck {
         uses_default_hold_(uses_default_hold),
         process_(cluster.network(), "backup"),
         load_(cluster, random_.DrawInteger(2, 8),
-              random_.DrawDuration(milliseconds(10), milliseconds(200)), random_.DrawElement<double>({0, 0.5})) {
+              random_.DrawDuration(milliseconds(10), milliseconds(200)),
+              random_.DrawElement<double>({0, 0.5})) {
     ScheduleStep(milliseconds(500), [this] { StartBackup(); });
     DisturbBackup();
   }

@@ -72,8 +72,12 @@ absl::StatusOr<StoredValues> ReadStoredValues(BackupStorage& storage, BackupNumb
                        reader.manifest().user_key_count, user_key_count);
 }
 
-LedgerLoad::LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time, double script_probability)
-    : cluster_(cluster), random_(cluster.simulation().random()), max_think_time_(max_think_time), script_probability_(script_probability) {
+LedgerLoad::LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time,
+                       double script_probability)
+    : cluster_(cluster),
+      random_(cluster.simulation().random()),
+      max_think_time_(max_think_time),
+      script_probability_(script_probability) {
   for (size_t index = 0; index < session_count; ++index) StartCall();
 }
 
@@ -96,19 +100,21 @@ void LedgerLoad::StartCall() {
   }
   for (const size_t ledger : call.written_ledgers) AddLedgerWrites(ledger, id, transaction);
   if (!call.written_ledgers.empty() && random_.DrawBool(0.1)) call.token = "ledger" + FormatId(id);
-  TransactionExecutor executor = cluster_.MakeExecutor(random_.DrawIndex(cluster_.clients().size()));
-  if (script_probability_ > 0 && random_.DrawBool(script_probability_)) executor = MakeScriptExecutor(std::move(executor));
-  executor(
-      transaction.TakeOperations(), {.token = call.token, .validates_reads = random_.DrawBool(0.1)},
-      [this, &call, ledgers](const Result& result) {
-        call.end_time = cluster_.simulation().now();
-        call.outcome = result.outcome;
-        for (size_t index = 0; result.is_committed() && index < ledgers.size(); ++index) {
-          call.seen_lengths[ledgers[index]] = result.results[index].number;
-        }
-        cluster_.driver().Schedule(random_.DrawDuration(Duration(10), max_think_time_),
-                                   [this] { StartCall(); });
-      });
+  TransactionExecutor executor =
+      cluster_.MakeExecutor(random_.DrawIndex(cluster_.clients().size()));
+  if (script_probability_ > 0 && random_.DrawBool(script_probability_))
+    executor = MakeScriptExecutor(std::move(executor));
+  executor(transaction.TakeOperations(),
+           {.token = call.token, .validates_reads = random_.DrawBool(0.1)},
+           [this, &call, ledgers](const Result& result) {
+             call.end_time = cluster_.simulation().now();
+             call.outcome = result.outcome;
+             for (size_t index = 0; result.is_committed() && index < ledgers.size(); ++index) {
+               call.seen_lengths[ledgers[index]] = result.results[index].number;
+             }
+             cluster_.driver().Schedule(random_.DrawDuration(Duration(10), max_think_time_),
+                                        [this] { StartCall(); });
+           });
 }
 
 absl::Status LedgerLoad::CheckCut(const StoredValues& values, Time start_time) const {

@@ -27,7 +27,8 @@ absl::StatusOr<StoredValues> ReadStoredValues(BackupStorage& storage, BackupNumb
 // Must outlive the last event of the simulation.
 class LedgerLoad {
  public:
-  LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time, double script_probability = 0);
+  LedgerLoad(SimCluster& cluster, size_t session_count, Duration max_think_time,
+             double script_probability = 0);
 
   void Stop() { is_running_ = false; }
   // Checks that `values` has whole transactions only, all that returned before `start_time`, and
