@@ -32,7 +32,9 @@ uint64_t AnswerChecker::GetMinVersion(KeyId key) const {
 std::optional<Holding> AnswerChecker::CheckRead(KeyId key, uint64_t min_version,
                                                 const OperationResult& result) {
   const std::optional<Holding> holding = ParseOrReport(format_, key, result, violations_);
-  if (holding && !ProvisionalVersion::Decode(result.version)) {
+  if (holding && format_.UsesTradeCountAsVersion(key)) {
+    CheckVersion(key, min_version, holding->trade_count + 1, *holding);
+  } else if (holding && !ProvisionalVersion::Decode(result.version)) {
     CheckVersion(key, min_version, result.version, *holding);
   }
   return holding;
@@ -49,7 +51,7 @@ void AnswerChecker::ReportViolation(KeyId key, std::string_view description) {
 
 void AnswerChecker::CheckVersion(KeyId key, uint64_t min_version, uint64_t version,
                                  const Holding& holding) {
-  if (!has_ordered_versions_) return;
+  if (!has_ordered_versions_ && !format_.UsesTradeCountAsVersion(key)) return;
   if (version < min_version) {
     ReportViolation(key, fmt::format("got version {}; expected at least {}", version, min_version));
     return;

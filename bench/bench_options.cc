@@ -36,17 +36,23 @@ absl::Status ValidateOptions(const BenchOptions& options) {
   if (options.process_count > 1 && options.HasPhase("run") && !options.start_unix_seconds) {
     return absl::InvalidArgumentError("with --process-count above 1, --phase run needs --start-at");
   }
+  if (options.workload.trade_style == TradeStyle::kScripted &&
+      (!options.history.file.empty() || !options.valkey.addresses.empty())) {
+    return absl::InvalidArgumentError(
+        "--trade-style scripted supports neither --history nor --valkey");
+  }
   PAIRKV_TRY(CheckFaultSupport(options.faults, options.connection.directory));
   return options.GetRateSteps().status();
 }
 
 std::string DescribeDataSet(const BenchOptions& options) {
+  constexpr std::array kStyleNames = {"versioned", "guarded", "scripted"};  // By TradeStyle.
   const WorkloadOptions& workload = options.workload;
-  return fmt::format("{} accounts, {} guild banks, {}, {} trades", workload.account_count,
-                     workload.bank_count,
+  return fmt::format("{} accounts, {} {}guild banks, {}, {} trades", workload.account_count,
+                     workload.bank_count, workload.has_json_banks ? "JSON " : "",
                      workload.value_bytes == 0 ? "64 B wallets and lognormal inventories"
                                                : fmt::format("{} B values", workload.value_bytes),
-                     workload.trade_style == TradeStyle::kVersioned ? "versioned" : "guarded");
+                     kStyleNames[static_cast<size_t>(workload.trade_style)]);
 }
 
 std::string DescribeLoad(const BenchOptions& options) {

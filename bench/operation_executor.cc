@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 
+#include "bench/trade_script.h"
 #include "pairkv/client.h"
 #include "protocol/provisional_version.h"
 
@@ -69,7 +70,7 @@ OperationExecutor::OperationExecutor(Runtime& runtime, ValueFormat& format,
       recorder_(recorder),
       checker_(format, has_ordered_versions, violations),
       timeout_(timeout),
-      next_write_id_(runtime.GenerateRandom()) {}
+      next_write_id_(runtime.GenerateRandom() % (kMaxWriteId / 2)) {}
 
 OperationExecutor::~OperationExecutor() = default;
 
@@ -92,6 +93,8 @@ void OperationExecutor::Execute(Backend& backend, PlannedOperation planned, Done
     SendWrite(task);
   } else if (format_.trade_style() == TradeStyle::kGuarded) {
     SendGuardedTrade(task);
+  } else if (format_.trade_style() == TradeStyle::kScripted) {
+    SendScriptedTrade(task);
   } else {
     StartVersionedTrade(task);
   }
@@ -186,6 +189,14 @@ void OperationExecutor::SendGuardedTrade(Task* task) {
   SendTransaction(task, {std::move(operations)}, &OperationExecutor::HandleGuardedResult);
 }
 
+void OperationExecutor::SendScriptedTrade(Task* task) {
+  CallRequest request{BuildScriptedTrade(format_, task->planned, next_write_id_)};
+  for (size_t index = 0; index < task->key_count(); ++index) {
+    task->keys[index].written_holding.write_id = next_write_id_++;
+  }
+  SendTransaction(task, std::move(request), &OperationExecutor::HandleScriptedResult);
+}
+
 void OperationExecutor::SendTransaction(Task* task, CallRequest request, ResultHandler handler) {
   for (size_t index = 0; index < task->key_count(); ++index) {
     Task::KeyState& state = task->keys[index];
@@ -246,6 +257,23 @@ void OperationExecutor::HandleGuardedResult(Task* task, Result& result) {
     }
   }
   HandleWriteResult(task, result);
+}
+
+void OperationExecutor::HandleScriptedResult(Task* task, Result& result) {
+  if (task->outcome == Outcome::kUnknown) ledger_.unknown_write_count += task->key_count();
+  if (task->outcome != Outcome::kCommitted) return task->Finish(task->outcome);
+  ledger_.committed_write_count += task->key_count();
+  const auto holdings = ParseScriptedTrade(result, task->key_count());
+  for (size_t index = 0; index < task->key_count(); ++index) {
+    const Task::KeyState& state = task->keys[index];
+    if (!holdings || (*holdings)[index].write_id != state.written_holding.write_id) {
+      checker_.ReportViolation(task->GetKey(index), "a script returned no holding of its trade");
+      return task->Finish(Outcome::kInvalid);
+    }
+    const Holding& holding = (*holdings)[index];
+    checker_.CheckWrite(task->GetKey(index), state.min_version, holding.trade_count + 1, holding);
+  }
+  task->Finish(task->outcome);
 }
 
 void OperationExecutor::RetryVersionedTrade(Task* task, Result result) {

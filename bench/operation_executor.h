@@ -37,6 +37,7 @@ class OperationExecutor {
   void SendRead(Task* task);
   void SendWrite(Task* task);
   void SendGuardedTrade(Task* task);
+  void SendScriptedTrade(Task* task);
   void StartVersionedTrade(Task* task);
   // Sends a read or a commit of the task's update. `done` gets the result once it has been checked.
   void SendUpdateCall(Task* task, CallRequest call, Backend::ResultCallback done);
@@ -48,6 +49,7 @@ class OperationExecutor {
   void HandleWriteResult(Task* task, Result& result);
   void HandleVersionedResult(Task* task, Result& result);
   void HandleGuardedResult(Task* task, Result& result);
+  void HandleScriptedResult(Task* task, Result& result);
   // `result` is a failed version check.
   void RetryVersionedTrade(Task* task, Result result);
   // Checks the `result` of a read and stores its holding in `task`. Returns the read's outcome.

@@ -1,8 +1,11 @@
 #include "bench/value_format.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <nlohmann/json.hpp>
 
 #include "absl/strings/numbers.h"
 #include "protocol/keys.h"
@@ -15,6 +18,8 @@ constexpr double kMedianInventoryBytes = 600;
 constexpr double kInventorySigma = 0.7;
 constexpr size_t kMaxInventoryBytes = size_t{64} << 10U;
 constexpr size_t kPaddingOffsetCount = size_t{16} << 10U;
+
+constexpr size_t kJsonItemCount = 34;
 
 constexpr int64_t kTagCount = 1 << 16;
 constexpr std::string_view kBalanceField = "items";
@@ -29,22 +34,45 @@ static_assert(sizeof(RecordHeader) == kMinRecordBytes);
 
 int64_t GetTag(KeyId key) { return static_cast<int64_t>(key % kTagCount); }
 
-uint64_t ComputeChecksum(std::string_view record) {
+uint64_t ComputeChecksum(std::string_view record, bool is_scripted) {
+  if (is_scripted) {
+    return HashBytes(record.substr(offsetof(RecordHeader, key), sizeof(KeyId))) ^
+           HashBytes(record.substr(sizeof(RecordHeader)));
+  }
   return HashBytes(record.substr(sizeof(RecordHeader::checksum)));
 }
 
-std::optional<RecordHeader> ParseRecordHeader(std::string_view record) {
+std::optional<RecordHeader> ParseRecordHeader(std::string_view record, bool is_scripted) {
   RecordHeader header;
   if (record.size() < sizeof(header)) return std::nullopt;
   std::memcpy(&header, record.data(), sizeof(header));
-  if (header.checksum != ComputeChecksum(record)) return std::nullopt;
+  if (header.checksum != ComputeChecksum(record, is_scripted)) return std::nullopt;
   return header;
 }
 
-std::optional<Holding> ParseRecord(KeyId key, std::string_view record) {
-  const std::optional<RecordHeader> header = ParseRecordHeader(record);
+std::optional<Holding> ParseRecord(KeyId key, std::string_view record, bool is_scripted = false) {
+  const std::optional<RecordHeader> header = ParseRecordHeader(record, is_scripted);
   if (!header || header->key != key) return std::nullopt;
   return header->holding;
+}
+
+std::string EncodeJsonBank(KeyId key, const Holding& holding) {
+  std::string text = fmt::format(R"({{"key":{},"balance":{},"trade_count":{},"write_id":{},"items":)",
+                                 key, holding.balance, holding.trade_count, holding.write_id);
+  for (size_t index = 0; index < kJsonItemCount; ++index) {
+    text += fmt::format(R"({}"item{}":{})", index == 0 ? '{' : ',', 100 + index, 1000 + index);
+  }
+  return text + "}}";
+}
+
+std::optional<RecordHeader> ParseJsonBank(std::string_view text) {
+  const auto bank = nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  for (const char* name : {"key", "balance", "trade_count", "write_id"}) {
+    if (!bank.contains(name) || !bank[name].is_number_unsigned()) return std::nullopt;
+  }
+  static const auto kItems = nlohmann::json::parse(EncodeJsonBank(0, {}))["items"];
+  if (!bank.contains("items") || bank["items"] != kItems) return std::nullopt;
+  return RecordHeader{0, bank["key"], {bank["balance"], bank["trade_count"], bank["write_id"]}};
 }
 
 std::optional<Holding> ParseDecimal(KeyId key, const std::string& text) {
@@ -72,13 +100,14 @@ bool IsBenchmarkValue(std::string_view name, const OperationResult& result) {
     return (name.starts_with("wallet:") || KeySpace::IsBankName(name)) &&
            std::abs(number / kTagCount - kInitialBalance) < kInitialBalance / 2;
   }
-  const auto is_record = [](std::string_view text) { return ParseRecordHeader(text).has_value(); };
+  const auto is_record = [](std::string_view text) { return ParseRecordHeader(text, false) || ParseRecordHeader(text, true) || ParseJsonBank(text); };
   return is_record(result.value) || std::ranges::any_of(result.items, is_record);
 }
 
 ValueFormat::ValueFormat(const WorkloadOptions& options, uint64_t seed)
     : keys_(options.account_count, options.bank_count),
       trade_style_(options.trade_style),
+      has_json_banks_(options.has_json_banks),
       value_bytes_(options.value_bytes),
       random_(seed),
       inventory_bytes_(std::log(kMedianInventoryBytes), kInventorySigma),
@@ -94,7 +123,13 @@ Operation ValueFormat::BuildRead(KeyId key) const {
 std::optional<Holding> ValueFormat::ParseRead(KeyId key, const OperationResult& result) const {
   if (!result.found) return std::nullopt;
   const Encoding encoding = GetEncoding(key);
-  if (encoding == Encoding::kRecord) return ParseRecord(key, result.value);
+  if (IsJson(key)) {
+    const std::optional<RecordHeader> header = ParseJsonBank(result.value);
+    return header && header->key == key ? std::optional(header->holding) : std::nullopt;
+  }
+  if (encoding == Encoding::kRecord) {
+    return ParseRecord(key, result.value, UsesTradeCountAsVersion(key));
+  }
   if (encoding == Encoding::kInteger) return ParseDecimal(key, result.value);
   return ParseHash(key, result.items);
 }
@@ -144,7 +179,7 @@ std::optional<Holding> ValueFormat::ParseInteger(KeyId key, int64_t number) {
 }
 
 ValueFormat::Encoding ValueFormat::GetEncoding(KeyId key) const {
-  if (trade_style_ == TradeStyle::kVersioned || !keys_.IsTraded(key)) return Encoding::kRecord;
+  if (trade_style_ != TradeStyle::kGuarded || !keys_.IsTraded(key)) return Encoding::kRecord;
   return GetAsset(key) == Asset::kCoins ? Encoding::kInteger : Encoding::kHash;
 }
 
@@ -156,11 +191,12 @@ size_t ValueFormat::DrawRecordBytes(KeyId key) {
 }
 
 std::string ValueFormat::EncodeRecord(KeyId key, const Holding& holding) {
+  if (IsJson(key)) return EncodeJsonBank(key, holding);
   const size_t byte_count = DrawRecordBytes(key);
   std::string record = padding_.substr(random_() % kPaddingOffsetCount, byte_count);
   const RecordHeader header{.key = key, .holding = holding};
   std::memcpy(record.data(), &header, sizeof(header));
-  const uint64_t checksum = ComputeChecksum(record);
+  const uint64_t checksum = ComputeChecksum(record, UsesTradeCountAsVersion(key));
   std::memcpy(record.data(), &checksum, sizeof(checksum));
   return record;
 }

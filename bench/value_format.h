@@ -3,7 +3,8 @@
 // A record is a string: a checksum of the remainder, the key ID, the three fields of Holding, and
 // padding. With guarded trades the server does the arithmetic, so a traded key is different: coins
 // are a decimal integer, and items are a hash with such an integer and a record. The integer's low
-// 16 bits are a tag derived from the key, which increments leave unchanged.
+// 16 bits are a tag derived from the key, which increments leave unchanged. With scripted trades
+// the checksum omits the Holding, which the script rewrites. A JSON bank has no checksum.
 #ifndef PAIRKV_BENCH_VALUE_FORMAT_H_
 #define PAIRKV_BENCH_VALUE_FORMAT_H_
 
@@ -24,10 +25,13 @@ inline constexpr size_t kMinRecordBytes = 40;
 // A random walk with steps of at most 1,000 needs about 10^12 trades on one key to spend this.
 inline constexpr int64_t kInitialBalance = 1'000'000'000;
 
+// A script keeps the write IDs below this exact, also in JSON.
+inline constexpr uint64_t kMaxWriteId = 100'000'000'000'000;
+
 // The content of one key.
 struct Holding {
   int64_t balance = kInitialBalance;
-  uint64_t trade_count = 0;  // Versioned trades applied to the key since it was loaded.
+  uint64_t trade_count = 0;  // Trades, except guarded ones, applied to the key since it was loaded.
   uint64_t write_id = 0;     // Makes every written record unique; 0 for a loaded one.
   bool operator==(const Holding&) const = default;
 };
@@ -41,6 +45,12 @@ class ValueFormat {
 
   const KeySpace& keys() const { return keys_; }
   TradeStyle trade_style() const { return trade_style_; }
+
+  bool IsJson(KeyId key) const { return has_json_banks_ && keys_.IsBank(key); }
+  // A script's writes report no version, so the trade count plus one takes its place.
+  bool UsesTradeCountAsVersion(KeyId key) const {
+    return trade_style_ == TradeStyle::kScripted && keys_.IsTraded(key);
+  }
 
   Operation BuildRead(KeyId key) const;
   // Returns nullopt unless `result`, of BuildRead(key), is an intact value that belongs to `key`.
@@ -65,6 +75,7 @@ class ValueFormat {
 
   KeySpace keys_;
   TradeStyle trade_style_;
+  bool has_json_banks_;
   size_t value_bytes_;
   std::mt19937_64 random_;
   std::lognormal_distribution<double> inventory_bytes_;

@@ -35,6 +35,15 @@ absl::Status ValidateWorkload(const WorkloadOptions& options) {
                                                   options.value_bytes, kMinRecordBytes,
                                                   kMaxValueBytes / 2));
   }
+  if (options.has_json_banks && options.trade_style == TradeStyle::kGuarded) {
+    return absl::InvalidArgumentError("--json-banks needs versioned or scripted trades");
+  }
+  if (options.trade_style == TradeStyle::kScripted &&
+      options.value_bytes > kMaxScriptBytes / (2 * kMaxTradeKeyCount)) {
+    return absl::InvalidArgumentError(
+        fmt::format("the value size {} is above {}, the limit of scripted trades",
+                    options.value_bytes, kMaxScriptBytes / (2 * kMaxTradeKeyCount)));
+  }
   if (options.read_weight + options.write_weight + options.trade_weight <= 0) {
     return absl::InvalidArgumentError("the read, write and trade weights are all 0");
   }

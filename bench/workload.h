@@ -15,6 +15,7 @@ namespace pairkv::bench {
 enum class TradeStyle : uint8_t {
   kVersioned,  // Reads its keys, then commits if their versions are unchanged.
   kGuarded,    // Server-side checks and increments, with no read phase.
+  kScripted,   // A script reads and writes the records of kVersioned on the server.
 };
 
 struct WorkloadOptions {
@@ -33,6 +34,7 @@ struct WorkloadOptions {
   double trade_weight = 20;
   TradeStyle trade_style = TradeStyle::kVersioned;
   size_t value_bytes = 0;  // 0 for 64 B wallets and lognormal inventories.
+  bool has_json_banks = false;  // Guild banks are JSON objects of about 600 B.
   size_t shard_count = 1;  // The keys of a trade are always in one shard.
 };
 
