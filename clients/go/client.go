@@ -112,9 +112,17 @@ func (client *Client) GetOutcome(ctx context.Context, token Token) (TokenOutcome
 }
 
 // Commit applies all of commands or none. It retries a conflict with a new token.
-func (client *Client) Commit(ctx context.Context, commands ...Command) (result Result, err error) {
+func (client *Client) Commit(ctx context.Context, commands ...Command) (Result, error) {
+	return retryConflicts(ctx, func(ctx context.Context) (Result, error) {
+		return client.CommitWithToken(ctx, NewToken(findFirstKey(commands)), commands...)
+	})
+}
+
+func retryConflicts(
+	ctx context.Context, commit func(context.Context) (Result, error),
+) (result Result, err error) {
 	repeatSends(ctx, func(ctx context.Context, _ int) bool {
-		result, err = client.CommitWithToken(ctx, NewToken(findFirstKey(commands)), commands...)
+		result, err = commit(ctx)
 		return result.Outcome != Conflict
 	})
 	return result, err
@@ -123,14 +131,26 @@ func (client *Client) Commit(ctx context.Context, commands ...Command) (result R
 // CommitWithToken applies all of commands or none, or returns the first result of token.
 func (client *Client) CommitWithToken(
 	ctx context.Context, token Token, commands ...Command,
-) (result Result, err error) {
+) (Result, error) {
 	block := append([]Command{append(Command{"TXN.ID"}, token.listArguments()...)}, commands...)
+	return sendUntilKnown(ctx, token, func() ([]any, error) {
+		replies, err := client.sendBlock(block)
+		if err != nil {
+			return nil, err
+		}
+		return replies[1:], nil
+	})
+}
+
+func sendUntilKnown(
+	ctx context.Context, token Token, send func() ([]any, error),
+) (result Result, err error) {
 	repeatSends(ctx, func(_ context.Context, sendIndex int) bool {
-		replies, sendErr := client.sendBlock(block)
+		replies, sendErr := send()
 		outcome := classifyError(sendErr)
 		switch {
 		case outcome == Committed:
-			result = Result{Outcome: Committed, Token: token, Replies: replies[1:]}
+			result = Result{Outcome: Committed, Token: token, Replies: replies}
 		case outcome == refused && sendIndex == 0:
 			err = sendErr
 		case outcome == refused: // The refusal of a resend says nothing about the earlier sends.
@@ -198,12 +218,19 @@ func (client *Client) releaseConnection(connection redis.Conn) {
 	connection.Close()
 }
 
+// A -TRYAGAIN while connecting must not pass for the outcome of a token.
+func checkConnection(connection redis.Conn) error {
+	if err := connection.Err(); classifyError(err) == Conflict {
+		return fmt.Errorf("connecting: %v", err)
+	}
+	return nil
+}
+
 func (client *Client) sendBlock(commands []Command) ([]any, error) {
 	connection := client.pool.Get()
 	defer client.releaseConnection(connection)
-	// A -TRYAGAIN while connecting must not pass for the outcome of a token.
-	if err := connection.Err(); classifyError(err) == Conflict {
-		return nil, fmt.Errorf("connecting: %v", err)
+	if err := checkConnection(connection); err != nil {
+		return nil, err
 	}
 	// Do reports the errors of Send.
 	_ = connection.Send("MULTI")

@@ -52,6 +52,16 @@ export class Client {
     keys: readonly Argument[],
     computeWrites: (values: (string | Buffer | null)[]) => Writes | Promise<Writes>,
   ): Promise<Result>;
+  /**
+   * Runs the Lua `source` on the server. It applies all of its writes to `keys`, or none.
+   * The result has one reply.
+   */
+  runScript(
+    source: string,
+    keys: readonly Argument[],
+    scriptArguments?: readonly Argument[],
+    token?: Token,
+  ): Promise<Result>;
   /** Says how the write of `token` has ended. After "NOTFOUND", a send may still apply. */
   getOutcome(token: Token): Promise<"COMMITTED" | "FAILED" | "NOTFOUND">;
 }

@@ -1,7 +1,7 @@
 // A client of pairkv whose writes apply at most once. index.d.ts describes the interface.
 "use strict";
 
-const { randomBytes } = require("node:crypto");
+const { createHash, randomBytes } = require("node:crypto");
 const { setTimeout: sleep } = require("node:timers/promises");
 const { Redis, ReplyError } = require("ioredis");
 
@@ -69,6 +69,21 @@ async function repeatRead(send, deadline) {
   throw new UnavailableError(lastError.message, { cause: lastError });
 }
 
+// ioredis would send undefined and null as empty strings, and an object as "[object Object]".
+function checkArguments(commandArguments) {
+  for (const argument of commandArguments) {
+    if (["string", "bigint"].includes(typeof argument) || Number.isFinite(argument)) continue;
+    if (!Buffer.isBuffer(argument)) throw new CommandError(`invalid argument: ${argument}`);
+  }
+}
+
+// A -TRYAGAIN while connecting must not pass for the outcome of a token.
+function checkErrorOrigin(error, commandName) {
+  if (classifyError(error) === "conflict" && error.command?.name.toUpperCase() !== commandName) {
+    throw new Error(`connecting: ${error.message}`);
+  }
+}
+
 function decodeReply(reply, returnsBuffers) {
   if (Array.isArray(reply)) return reply.map((item) => decodeReply(item, returnsBuffers));
   if (typeof reply === "string") return Number.isSafeInteger(+reply) ? +reply : BigInt(reply);
@@ -131,6 +146,26 @@ class Client {
     return { ...result, outcome: "conflict" };
   }
 
+  async runScript(source, keys, scriptArguments = [], token = undefined) {
+    const suffix = [keys.length, ...keys, ...scriptArguments];
+    checkArguments([source, ...suffix]);
+    const digest = createHash("sha1").update(source).digest("hex");
+    const send = async (sendToken) => {
+      const run = (...script) =>
+        this.#redis.callBuffer("TXN.RUN", ...listTokenArguments(sendToken), ...script, ...suffix);
+      try {
+        const reply = await run("EVALSHA", digest).catch((error) =>
+          error.message.startsWith("NOSCRIPT") ? run("EVAL", source) : Promise.reject(error),
+        );
+        return [decodeReply(reply, this.#returnsBuffers)];
+      } catch (error) {
+        checkErrorOrigin(error, "TXN.RUN");
+        throw error;
+      }
+    };
+    return this.#commitWrite(send, keys[0], token, this.#getDeadline());
+  }
+
   getOutcome(token) {
     const send = () => this.#redis.call("TXN.RESULT", ...listTokenArguments(token));
     return repeatRead(send, this.#getDeadline());
@@ -141,20 +176,13 @@ class Client {
   }
 
   async #sendBlock(commands) {
-    // ioredis would send undefined and null as empty strings, and an object as "[object Object]".
-    for (const argument of commands.flat()) {
-      if (["string", "bigint"].includes(typeof argument) || Number.isFinite(argument)) continue;
-      if (!Buffer.isBuffer(argument)) throw new CommandError(`invalid argument: ${argument}`);
-    }
+    checkArguments(commands.flat());
     const pipeline = this.#redis.pipeline();
     for (const command of [["MULTI"], ...commands, ["EXEC"]]) pipeline.callBuffer(...command);
     const results = await pipeline.exec();
     const [error, replies] = results.at(-1);
     if (!error) return decodeReply(replies, this.#returnsBuffers);
-    // A -TRYAGAIN while connecting must not pass for the outcome of a token.
-    if (classifyError(error) === "conflict" && error.command?.name.toUpperCase() !== "EXEC") {
-      throw new Error(`connecting: ${error.message}`);
-    }
+    checkErrorOrigin(error, "EXEC");
     // Only the reply of EXEC is an outcome. An earlier error explains it.
     const [firstError] = results.find(([eachError]) => eachError);
     if (firstError === error || classifyError(error)) throw error;
@@ -167,20 +195,25 @@ class Client {
 
   async #commitBlock(commands, token, deadline) {
     const key = commands.find((command) => command.length > 1)?.[1];
+    const send = async (sendToken) =>
+      (await this.#sendBlock([["TXN.ID", ...listTokenArguments(sendToken)], ...commands])).slice(1);
+    return this.#commitWrite(send, key, token, deadline);
+  }
+
+  async #commitWrite(send, key, token, deadline) {
     let result;
     for await (const _ of iterateSends(deadline)) {
-      result = await this.#sendUntilKnown(commands, token ?? createToken(key), deadline);
+      result = await this.#sendUntilKnown(send, token ?? createToken(key), deadline);
       if (result.outcome !== "conflict" || token) break;
     }
     return result;
   }
 
-  async #sendUntilKnown(commands, token, deadline) {
-    const block = [["TXN.ID", ...listTokenArguments(token)], ...commands];
+  async #sendUntilKnown(send, token, deadline) {
     let result;
     for await (const sendIndex of iterateSends(deadline)) {
       try {
-        return { outcome: "committed", token, replies: (await this.#sendBlock(block)).slice(1) };
+        return { outcome: "committed", token, replies: await send(token) };
       } catch (error) {
         if (error instanceof CommandError) throw error;
         const outcome = classifyError(error);

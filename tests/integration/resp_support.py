@@ -60,8 +60,11 @@ class RespConnection:
             return self.reader.read(int(text) + 2)[:-2]
         if marker == b"%":
             return {self.read_reply(): self.read_reply() for _ in range(int(text))}
-        assert marker == b"*", line
-        return [self.read_reply() for _ in range(int(text))]
+        if marker in b"#,":
+            return (marker, text)
+        assert marker in b"*~", line
+        elements = [self.read_reply() for _ in range(int(text))]
+        return elements if marker == b"*" else frozenset(elements)
 
     def run_pipeline(self, commands):
         self.socket.sendall(b"".join(encode_command(*command) for command in commands))

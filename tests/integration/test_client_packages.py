@@ -101,8 +101,8 @@ def test_every_trade_commits_once_through_faults(
         wait_for_trades()
         output = program.communicate(timeout=60)[0]
     assert program.returncode == 0
-    keys = [f"{prefix}:{name}" for name in ("buyer", "seller", "payer", "payee")]
-    assert list(map(int, observer.mget(keys))) == [-int(output), int(output)] * 2
+    keys = [f"{prefix}:{name}" for name in ("buyer", "seller", "payer", "payee", "donor", "bank")]
+    assert list(map(int, observer.mget(keys))) == [-int(output), int(output)] * 3
 
 
 def test_examples_pay_once(default_settings, cluster, tmp_path):
@@ -123,6 +123,9 @@ def test_examples_pay_once(default_settings, cluster, tmp_path):
         b'{"coins": 20, "items": ["sword"]}',
         b'{"coins": 30, "items": ["sword"]}',
     ]
+    observer.execute_command("TXN.RUN", "setup-bank", "SET", "guild:1", '{"coins": 0}')
+    assert run_example("scripted_trade.py", 15) == "committed, the bank has 15 coins"
+    assert run_example("scripted_trade.py", 15) == "CHECKFAILED the player has 5 coins"
     order_time_ms = time.time_ns() // 1_000_000
     for _ in range(2):
         assert run_example("purchase_once.py", 17, order_time_ms) == "paid, gems 100"

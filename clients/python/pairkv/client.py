@@ -1,6 +1,7 @@
-"""Reads, transactions and updates over redis-py."""
+"""Reads, transactions, updates and scripts over redis-py."""
 
 import enum
+import hashlib
 import random
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
@@ -37,7 +38,7 @@ class TokenOutcome(enum.Enum):
 class Result:
     outcome: Outcome
     token: Token
-    replies: Sequence[Any] = ()  # One for each command, if committed.
+    replies: Sequence[Any] = ()  # One for each command, or a script's one, if committed.
     message: str = ""
 
 
@@ -80,6 +81,32 @@ def _repeat_read(send: Callable[[], Any], deadline: float) -> Any:
                 raise CommandError(str(error)) from error
             last_error = error
     raise UnavailableError(str(last_error)) from last_error
+
+
+def _send_until_known(send: Callable[[Token], list[Any]], token: Token, deadline: float) -> Result:
+    for send_index, _ in enumerate(_iterate_sends(deadline)):
+        try:
+            return Result(Outcome.COMMITTED, token, send(token))
+        except redis.RedisError as error:
+            outcome = _classify_error(error)
+            if outcome is None and send_index == 0:
+                raise CommandError(str(error)) from error
+            # The refusal of a resend says nothing about the earlier sends.
+            result = Result(outcome or Outcome.UNKNOWN, token, message=str(error))
+            if outcome is not Outcome.UNKNOWN or str(error).startswith(ISSUE_TIME_ERROR_PREFIX):
+                break
+    return result
+
+
+def _commit_write(
+    send: Callable[[Token], list[Any]], key: Argument, token: Token | None, deadline: float
+) -> Result:
+    """Without `token`, each conflict is retried with a new token in the bucket of `key`."""
+    for _ in _iterate_sends(deadline):
+        result = _send_until_known(send, token or create_token(key), deadline)
+        if result.outcome is not Outcome.CONFLICT or token is not None:
+            break
+    return result
 
 
 def _set_up_connection(connection: Any) -> None:
@@ -152,6 +179,26 @@ class Client:
                 return replace(result, replies=())
         return replace(result, outcome=Outcome.CONFLICT)
 
+    def run_script(
+        self,
+        source: str,
+        keys: Sequence[Argument],
+        arguments: Sequence[Argument] = (),
+        token: Token | None = None,
+    ) -> Result:
+        """Runs the Lua `source` on the server. It applies all of its writes to `keys`, or none."""
+        digest = hashlib.sha1(source.encode(), usedforsecurity=False).hexdigest()
+
+        def send(send_token: Token) -> list[Any]:
+            prefix = ("TXN.RUN", *send_token.list_arguments())
+            suffix = (len(keys), *keys, *arguments)
+            try:
+                return [self._redis.execute_command(*prefix, "EVALSHA", digest, *suffix)]
+            except redis.exceptions.NoScriptError:
+                return [self._redis.execute_command(*prefix, "EVAL", source, *suffix)]
+
+        return _commit_write(send, keys[0] if keys else b"", token, self._get_deadline())
+
     def get_outcome(self, token: Token) -> TokenOutcome:
         """Says how the write of `token` has ended, without sending it."""
         command = ("TXN.RESULT", *token.list_arguments())
@@ -181,25 +228,8 @@ class Client:
         self, commands: Sequence[Command], token: Token | None, deadline: float
     ) -> Result:
         key = next((command[1] for command in commands if len(command) > 1), b"")
-        for _ in _iterate_sends(deadline):
-            result = self._send_until_known(commands, token or create_token(key), deadline)
-            if result.outcome is not Outcome.CONFLICT or token is not None:
-                break
-        return result
 
-    def _send_until_known(
-        self, commands: Sequence[Command], token: Token, deadline: float
-    ) -> Result:
-        block = [("TXN.ID", *token.list_arguments()), *commands]
-        for send_index, _ in enumerate(_iterate_sends(deadline)):
-            try:
-                return Result(Outcome.COMMITTED, token, self._send_block(block)[1:])
-            except redis.RedisError as error:
-                outcome = _classify_error(error)
-                if outcome is None and send_index == 0:
-                    raise CommandError(str(error)) from error
-                # The refusal of a resend says nothing about the earlier sends.
-                result = Result(outcome or Outcome.UNKNOWN, token, message=str(error))
-                if outcome is not Outcome.UNKNOWN or str(error).startswith(ISSUE_TIME_ERROR_PREFIX):
-                    break
-        return result
+        def send(send_token: Token) -> list[Any]:
+            return self._send_block([("TXN.ID", *send_token.list_arguments()), *commands])[1:]
+
+        return _commit_write(send, key, token, deadline)

@@ -16,7 +16,11 @@ import (
 	"pairkv"
 )
 
-const workerCount = 4
+const (
+	workerCount   = 4
+	moveScript    = "redis.call('DECRBY', KEYS[1], ARGV[1]) return redis.call('INCRBY', KEYS[2], ARGV[1])"
+	failingScript = "redis.call('DEL', KEYS[1]) return redis.error_reply(ARGV[1])"
+)
 
 type command = pairkv.Command
 
@@ -49,6 +53,24 @@ func checkOutcomes(ctx context.Context, client *pairkv.Client) {
 	expectText("unknown UNKNOWN the token's ISSUED time", failure.Outcome, failure.Message, err)
 }
 
+func makeCall(source string, argument any, keys ...string) pairkv.ScriptCall {
+	return pairkv.ScriptCall{Source: source, Keys: keys, Arguments: []any{argument}}
+}
+
+func checkScripts(ctx context.Context, client *pairkv.Client) {
+	token := pairkv.NewToken("go:to")
+	for sendIndex := 0; sendIndex < 2; sendIndex++ {
+		result, err := client.RunScriptWithToken(ctx, token, makeCall(moveScript, 5, "go:from", "go:to"))
+		expectText("committed [5] <nil>", result.Outcome, result.Replies, err)
+	}
+	failure, err := client.RunScript(ctx, makeCall(failingScript, "CHECKFAILED no coins", "go:to"))
+	expectText("check_failed CHECKFAILED no coins <nil>", failure.Outcome, failure.Message, err)
+	_, err = client.RunScript(ctx, makeCall(failingScript, "BROKEN rule", "go:to"))
+	expectText("BROKEN rule", err)
+	replies, err := client.Read(ctx, command{"GET", "go:to"})
+	expectText("[[53]] <nil>", replies, err)
+}
+
 func moveCoin(values [][]byte) (map[string][]byte, error) {
 	payer, _ := strconv.Atoi(string(values[0]))
 	payee, _ := strconv.Atoi(string(values[1]))
@@ -63,6 +85,7 @@ func main() {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Minute)
 	defer cancel()
 	checkOutcomes(ctx, client)
+	checkScripts(ctx, client)
 	var isDone atomic.Bool
 	var commitCount atomic.Int64
 	var workers sync.WaitGroup
@@ -75,6 +98,8 @@ func main() {
 				expectText("committed <nil>", trade.Outcome, err)
 				update, err := client.Update(ctx, []string{"go:payer", "go:payee"}, moveCoin)
 				expectText("committed <nil>", update.Outcome, err)
+				script, err := client.RunScript(ctx, makeCall(moveScript, 1, "go:donor", "go:bank"))
+				expectText("committed <nil>", script.Outcome, err)
 			}
 		}()
 	}

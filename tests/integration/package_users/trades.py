@@ -8,6 +8,10 @@ import pairkv
 from pairkv import Outcome, TokenOutcome
 
 WORKER_COUNT = 4
+MOVE_SCRIPT = (
+    "redis.call('DECRBY', KEYS[1], ARGV[1]) return redis.call('INCRBY', KEYS[2], ARGV[1])"
+)
+FAILING_SCRIPT = "redis.call('DEL', KEYS[1]) return redis.error_reply(ARGV[1])"
 client = pairkv.Client(sys.argv[1], timeout_seconds=60)
 is_done = threading.Event()
 
@@ -35,6 +39,19 @@ try:
 except ValueError as error:
     assert "decode_responses" in str(error)
 
+script_token = pairkv.create_token()
+for _ in range(2):
+    moved = client.run_script(MOVE_SCRIPT, ["python:from", "python:to"], [5], script_token)
+    assert moved.replies == [5]
+failure = client.run_script(FAILING_SCRIPT, ["python:to"], ["CHECKFAILED no coins"])
+assert (failure.outcome, failure.message) == (Outcome.CHECK_FAILED, "CHECKFAILED no coins")
+try:
+    client.run_script(FAILING_SCRIPT, ["python:to"], ["BROKEN rule"])
+    sys.exit("the error of a script was ignored")
+except pairkv.CommandError as error:
+    assert str(error) == "BROKEN rule"
+assert client.read(("GET", "python:to")) == [b"5"]
+
 
 def move_coin(values):
     payer, payee = (int(value or 0) for value in values)
@@ -47,6 +64,8 @@ def run_worker(_):
         trade = client.commit(("DECR", "python:buyer"), ("INCR", "python:seller"))
         update = client.update(["python:payer", "python:payee"], move_coin)
         assert trade.outcome is update.outcome is Outcome.COMMITTED, (trade, update)
+        script = client.run_script(MOVE_SCRIPT, ["python:donor", "python:bank"], [1])
+        assert script.outcome is Outcome.COMMITTED, script
         commit_count += 1
     return commit_count
 

@@ -3,6 +3,9 @@ import assert from "node:assert/strict";
 import { Client, CommandError } from "pairkv";
 
 const WORKER_COUNT = 4;
+const MOVE_SCRIPT =
+  "redis.call('DECRBY', KEYS[1], ARGV[1]) return redis.call('INCRBY', KEYS[2], ARGV[1])";
+const FAILING_SCRIPT = "redis.call('DEL', KEYS[1]) return redis.error_reply(ARGV[1])";
 const client = new Client(process.argv[2], { timeoutMs: 60000 });
 let isDone = false;
 process.stdin.on("end", () => (isDone = true)).resume();
@@ -28,6 +31,19 @@ async function checkOutcomes() {
   assert.throws(() => new Client(process.argv[2], { redisOptions: { keyPrefix: "a" } }), TypeError);
 }
 
+async function checkScripts() {
+  const token = { id: "node:script" };
+  for (let sendIndex = 0; sendIndex < 2; sendIndex++) {
+    const result = await client.runScript(MOVE_SCRIPT, ["node:from", "node:to"], [5], token);
+    assert.deepEqual(result.outcome === "committed" && result.replies, [5]);
+  }
+  const failure = await client.runScript(FAILING_SCRIPT, ["node:to"], ["CHECKFAILED no coins"]);
+  assert.equal(failure.outcome, "check_failed");
+  await assert.rejects(client.runScript(FAILING_SCRIPT, ["node:to"], ["BROKEN rule"]), /BROKEN rule/);
+  await assert.rejects(client.runScript(MOVE_SCRIPT, ["node:from", "node:to"], [NaN]), CommandError);
+  assert.deepEqual(await client.read([["GET", "node:to"]]), ["5"]);
+}
+
 async function runWorker() {
   let commitCount = 0;
   for (; !isDone; commitCount++) {
@@ -38,11 +54,13 @@ async function runWorker() {
       ["node:payee", Number(payee) + 1],
     ]);
     assert.equal(update.outcome, "committed");
+    const script = await client.runScript(MOVE_SCRIPT, ["node:donor", "node:bank"], [1]);
+    assert.equal(script.outcome, "committed");
   }
   return commitCount;
 }
 
-checkOutcomes().then(async () => {
+checkOutcomes().then(checkScripts).then(async () => {
   const counts = await Promise.all(Array.from({ length: WORKER_COUNT }, runWorker));
   console.log(counts.reduce((sum, count) => sum + count));
   client.close();
