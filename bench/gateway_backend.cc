@@ -6,9 +6,11 @@
 
 #include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
+#include "bench/gateway_script.h"
 #include "bench/key_space.h"
 #include "bench/resp_pipeline.h"
 #include "common/check.h"
+#include "protocol/script_request.h"
 
 namespace pairkv::bench {
 namespace {
@@ -124,7 +126,7 @@ class GatewayBackend final : public Backend {
     native_->Execute(std::move(operations), std::move(done));
   }
 
-  // `request` is either one read, or checks and writes.
+  // `request` is one read, checks and writes, or a script.
   void ExecuteWithOptions(CallRequest request, ResultCallback done) override {
     RespPipeline& pipeline = ChooseConnection();
     const Operation& first = request.operations.front();
@@ -162,18 +164,30 @@ class GatewayBackend final : public Backend {
 
   void SendWrite(Write write) {
     RespPipeline& pipeline = *write.pipeline;
+    if (HasScript(write.operations)) {
+      const absl::Span<const Operation> operations = write.operations;
+      std::string token = write.token;
+      const int64_t issue_time_ms = write.issue_time_ms;
+      return SendScript(pipeline, operations, std::move(token), issue_time_ms,
+                        MakeReplyHandler(std::move(write)));
+    }
     pipeline.Send({"MULTI"}, true, IgnoreReply);
     pipeline.Send({"TXN.ID", write.token, "ISSUED", std::to_string(write.issue_time_ms)}, true,
                   IgnoreReply);
     for (const Operation& operation : write.operations) QueueOperation(operation, pipeline);
-    pipeline.Send({"EXEC"}, true,
-                  [this, write = std::move(write)](const resp::Value& reply) mutable {
-                    Result result = ConvertExecReply(reply);
-                    if (!result.is_unknown() || ++write.send_count == kMaxSendCount)
-                      return write.done(std::move(result));
-                    unknown_writes_.push_back(std::move(write));
-                    resend_timer_.Start(kResendInterval);
-                  });
+    pipeline.Send({"EXEC"}, true, MakeReplyHandler(std::move(write)));
+  }
+
+  RespPipeline::ReplyCallback MakeReplyHandler(Write write) {
+    return [this, write = std::move(write)](const resp::Value& reply) mutable {
+      Result result = reply.type == Type::kString
+                          ? MakeScriptResult(write.operations.size(), reply.text)
+                          : ConvertExecReply(reply);
+      if (!result.is_unknown() || ++write.send_count == kMaxSendCount)
+        return write.done(std::move(result));
+      unknown_writes_.push_back(std::move(write));
+      resend_timer_.Start(kResendInterval);
+    };
   }
 
   void ResendWrites() {

@@ -31,8 +31,9 @@ int RefuseGlobalWrite(lua_State* state) { RaiseError(state, "Attempt to modify a
 
 // Converts an error to its reply text, and stores the number of its line in the upvalue.
 int HandleError(lua_State* state) {
+  constexpr int kMaxSearchedFrameCount = 8;  // C functions and tail calls have no line.
   lua_Debug frame{};
-  for (int level = 1; level <= 2 && frame.currentline <= 0; ++level) {
+  for (int level = 1; level <= kMaxSearchedFrameCount && frame.currentline <= 0; ++level) {
     if (lua_getstack(state, level, &frame) != 0) lua_getinfo(state, "l", &frame);
   }
   *static_cast<int*>(lua_touserdata(state, lua_upvalueindex(1))) = frame.currentline;

@@ -22,7 +22,7 @@ def run_script(name, *arguments):
     ).stdout
 
 
-@pytest.mark.parametrize("style", ["versioned", "guarded"])
+@pytest.mark.parametrize("style", ["versioned", "guarded", "scripted"])
 def test_main_job_passes_every_check(shared_cluster, style):
     report = shared_cluster.run_json(
         "bench", *SMALL_DATA_SET, *SHORT_RUN, "--clients", 10, "--trade-style", style
@@ -34,18 +34,19 @@ def test_main_job_passes_every_check(shared_cluster, style):
     assert report["run"]["operations_per_server_cpu_second"] > 0
 
 
-@pytest.mark.parametrize("style", ["versioned", "guarded"])
+@pytest.mark.parametrize("style", ["versioned", "guarded", "scripted"])
 def test_one_key_in_every_trade_conserves_assets(shared_cluster, style):
     report = shared_cluster.run_json(
         *("bench", *SMALL_DATA_SET, "--concurrency", 32, "--duration", 1, "--warm-up", 0),
         *("--hot-keys", 1, "--hot-trade-fraction", 1, "--trade-style", style),
+        *(["--json-banks"] if style == "scripted" else []),
     )
     assert report["ok"]
     assert report["run"]["latency"]["ordinary_trades"]["count"] == 0
     assert report["run"]["latency"]["hot_trades"]["count"] > 0
 
 
-@pytest.mark.parametrize("style", ["versioned", "guarded"])
+@pytest.mark.parametrize("style", ["versioned", "guarded", "scripted"])
 def test_main_job_passes_through_gateways(default_settings, shared_cluster, start_gateway, style):
     ports = [start_gateway(shared_cluster) for _ in range(2)]
     report = shared_cluster.run_json(
@@ -105,7 +106,7 @@ def test_every_check_holds_under_faults(cluster):
     assert sum(report["run"]["timeline"]["committed_count"][-10:]) > 0
 
 
-@pytest.mark.parametrize("style", ["versioned", "guarded"])
+@pytest.mark.parametrize("style", ["versioned", "guarded", "scripted"])
 def test_audit_is_exact_under_faults_through_default_gateways(
     default_settings, cluster, start_gateway, style
 ):

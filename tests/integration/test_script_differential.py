@@ -1,6 +1,7 @@
 """Scripts must get the same replies from pairkv and from Valkey, including the text of errors."""
 
 import random
+import re
 import shutil
 import struct
 from collections.abc import Iterator, Sequence
@@ -155,8 +156,15 @@ def servers(resp_port: int, base_port: int) -> Iterator[Servers]:
         yield pairkv, valkey
 
 
+def normalize_reply(reply: Any) -> Any:
+    """Removes two parts of errors that Redis 7 and pairkv have, and Valkey 9 lacks."""
+    if not isinstance(reply, Error):
+        return reply
+    return Error(re.sub(r"(?<=script: )[0-9a-f]{40}, | Please use EVAL\.$", "", reply.text))
+
+
 def compare_replies(servers: Servers, commands: Sequence[Command]) -> list[Any]:
-    actual, expected = (server.run_pipeline(commands) for server in servers)
+    actual, expected = ([normalize_reply(reply) for reply in server.run_pipeline(commands)] for server in servers)
     differences = [each for each in zip(commands, actual, expected, strict=True) if each[1] != each[2]]
     assert not differences, "\n".join(f"{c}\n  pairkv: {a}\n  Valkey: {e}" for c, a, e in differences[:30])
     return list(expected)
@@ -235,8 +243,10 @@ def test_random_patterns(servers: Servers) -> None:
 def test_random_numbers(servers: Servers) -> None:
     generator = random.Random(3)
     numbers = [sign * 2.0**bits + offset for sign in (1, -1) for bits in (0, 5, 7, 8, 15, 16, 31, 32) for offset in (-1, 0, 1)]
+    # Valkey does not always find the shortest digits of an integer above 2^63, such as 1e23.
+    numbers += [1e19, 1e20, 1.5e22, -1e100]
     numbers += [
-        float(f"{generator.randint(-(10**digits), 10**digits)}e{generator.randint(-25, 25)}")
+        float(f"{generator.randint(-(10**digits), 10**digits)}e{generator.randint(-25, 7)}")
         for digits in generator.choices(range(1, 12), k=300)
     ]
     commands = [("EVAL", NUMBER_SCRIPT, 1, "number", struct.pack("d", each)) for each in numbers]
