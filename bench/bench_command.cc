@@ -66,7 +66,9 @@ void AddDataSetOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--value-bytes", workload.value_bytes, 0, 1e9,
             "Size of every value; 0 for 64 B wallets and lognormal inventories");
   AddChoice(group, "--trade-style", workload.trade_style,
-            {{"versioned", TradeStyle::kVersioned}, {"guarded", TradeStyle::kGuarded}, {"scripted", TradeStyle::kScripted}},
+            {{"versioned", TradeStyle::kVersioned},
+             {"guarded", TradeStyle::kGuarded},
+             {"scripted", TradeStyle::kScripted}},
             "Read, then check versions; check and increment on the server; or run a script");
   group.add_flag("--json-banks", workload.has_json_banks, "Guild banks are JSON objects of 600 B");
   group.add_flag("--overwrite", options.overwrites,

@@ -28,8 +28,13 @@ void SendScriptCall(RespPipeline& pipeline, const ScriptCall& call, bool has_sou
   const std::string_view source = GetScriptSource(script);
   const std::string key_count = std::to_string(call.operations.size() - 1);
   absl::InlinedVector<std::string_view, 16> command = {
-      "TXN.RUN", call.token, "ISSUED", call.issue_time, has_source ? "EVAL" : "EVALSHA",
-      has_source ? source : GetCachedDigest(source), key_count};
+      "TXN.RUN",
+      call.token,
+      "ISSUED",
+      call.issue_time,
+      has_source ? "EVAL" : "EVALSHA",
+      has_source ? source : GetCachedDigest(source),
+      key_count};
   for (const Operation& declaration : call.operations.first(call.operations.size() - 1)) {
     command.push_back(declaration.key);
   }
@@ -44,8 +49,8 @@ void SendScript(RespPipeline& pipeline, absl::Span<const Operation> operations, 
   const ScriptCall call{operations, std::move(token), std::to_string(issue_time_ms)};
   SendScriptCall(pipeline, call, /*has_source=*/false,
                  [&pipeline, call, done = std::move(done)](resp::Value& reply) mutable {
-                   const bool is_missing =
-                       reply.type == resp::Value::Type::kError && reply.text.starts_with("NOSCRIPT");
+                   const bool is_missing = reply.type == resp::Value::Type::kError &&
+                                           reply.text.starts_with("NOSCRIPT");
                    if (!is_missing) return done(reply);
                    SendScriptCall(pipeline, call, /*has_source=*/true, std::move(done));
                  });

@@ -41,7 +41,8 @@ std::vector<Operation> BuildScriptedTrade(const ValueFormat& format, const Plann
   std::vector<std::string> arguments;
   for (const Transfer& transfer : trade.transfers) {
     const std::array<uint64_t, 3> numbers = {static_cast<uint64_t>(transfer.amount),
-                                             first_write_id + names.size(), format.IsJson(transfer.key) ? 1U : 0U};
+                                             first_write_id + names.size(),
+                                             format.IsJson(transfer.key) ? 1U : 0U};
     arguments.emplace_back(reinterpret_cast<const char*>(numbers.data()), sizeof(numbers));
     names.push_back(format.keys().FormatKey(transfer.key));
   }
@@ -51,7 +52,8 @@ std::vector<Operation> BuildScriptedTrade(const ValueFormat& format, const Plann
 std::optional<std::array<Holding, kMaxTradeKeyCount>> ParseScriptedTrade(const Result& result,
                                                                          size_t key_count) {
   const ScriptReply reply = ParseScriptReply(result);
-  if (reply.type != ScriptReply::Type::kString || reply.text.size() != key_count * sizeof(Holding)) {
+  if (reply.type != ScriptReply::Type::kString ||
+      reply.text.size() != key_count * sizeof(Holding)) {
     return std::nullopt;
   }
   std::array<Holding, kMaxTradeKeyCount> holdings;

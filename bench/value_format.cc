@@ -57,8 +57,9 @@ std::optional<Holding> ParseRecord(KeyId key, std::string_view record, bool is_s
 }
 
 std::string EncodeJsonBank(KeyId key, const Holding& holding) {
-  std::string text = fmt::format(R"({{"key":{},"balance":{},"trade_count":{},"write_id":{},"items":)",
-                                 key, holding.balance, holding.trade_count, holding.write_id);
+  std::string text =
+      fmt::format(R"({{"key":{},"balance":{},"trade_count":{},"write_id":{},"items":)", key,
+                  holding.balance, holding.trade_count, holding.write_id);
   for (size_t index = 0; index < kJsonItemCount; ++index) {
     text += fmt::format(R"({}"item{}":{})", index == 0 ? '{' : ',', 100 + index, 1000 + index);
   }
@@ -100,7 +101,9 @@ bool IsBenchmarkValue(std::string_view name, const OperationResult& result) {
     return (name.starts_with("wallet:") || KeySpace::IsBankName(name)) &&
            std::abs(number / kTagCount - kInitialBalance) < kInitialBalance / 2;
   }
-  const auto is_record = [](std::string_view text) { return ParseRecordHeader(text, false) || ParseRecordHeader(text, true) || ParseJsonBank(text); };
+  const auto is_record = [](std::string_view text) {
+    return ParseRecordHeader(text, false) || ParseRecordHeader(text, true) || ParseJsonBank(text);
+  };
   return is_record(result.value) || std::ranges::any_of(result.items, is_record);
 }
 

@@ -33,9 +33,9 @@ struct WorkloadOptions {
   double write_weight = 20;
   double trade_weight = 20;
   TradeStyle trade_style = TradeStyle::kVersioned;
-  size_t value_bytes = 0;  // 0 for 64 B wallets and lognormal inventories.
+  size_t value_bytes = 0;       // 0 for 64 B wallets and lognormal inventories.
   bool has_json_banks = false;  // Guild banks are JSON objects of about 600 B.
-  size_t shard_count = 1;  // The keys of a trade are always in one shard.
+  size_t shard_count = 1;       // The keys of a trade are always in one shard.
 };
 
 // Returns the share of trades that touch a guild bank.

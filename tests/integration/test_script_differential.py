@@ -126,8 +126,7 @@ return {{pcall(string.find, subject, pattern, start)}, {pcall(string.match, subj
 """
 NUMBER_SCRIPT = """
 local number = struct.unpack('d', ARGV[1])
-redis.call('SET', KEYS[1], number)
-return {redis.call('GET', KEYS[1]), number, tostring(number), cjson.encode(number),
+return {number, tostring(number), cjson.encode(number),
         cmsgpack.pack(number), struct.pack('d', cmsgpack.unpack(cmsgpack.pack(number))),
         struct.pack('d', cjson.decode(cjson.encode({number}))[1])}
 """
@@ -164,9 +163,15 @@ def normalize_reply(reply: Any) -> Any:
 
 
 def compare_replies(servers: Servers, commands: Sequence[Command]) -> list[Any]:
-    actual, expected = ([normalize_reply(reply) for reply in server.run_pipeline(commands)] for server in servers)
-    differences = [each for each in zip(commands, actual, expected, strict=True) if each[1] != each[2]]
-    assert not differences, "\n".join(f"{c}\n  pairkv: {a}\n  Valkey: {e}" for c, a, e in differences[:30])
+    actual, expected = (
+        [normalize_reply(reply) for reply in server.run_pipeline(commands)] for server in servers
+    )
+    differences = [
+        each for each in zip(commands, actual, expected, strict=True) if each[1] != each[2]
+    ]
+    assert not differences, "\n".join(
+        f"{c}\n  pairkv: {a}\n  Valkey: {e}" for c, a, e in differences[:30]
+    )
     return list(expected)
 
 
@@ -205,7 +210,9 @@ def test_random_commands(servers: Servers) -> None:
     generator = random.Random(1)
     keys = [f"random:{index}" for index in range(4)]
     ignored_names = {"PING", "ECHO", "EXEC", "DISCARD", "UNWATCH", "SELECT", "TTL", "PTTL"}
-    templates = [each for each in WRITE_TEMPLATES + READ_TEMPLATES if each.split()[0] not in ignored_names]
+    templates = [
+        each for each in WRITE_TEMPLATES + READ_TEMPLATES if each.split()[0] not in ignored_names
+    ]
     # pairkv orders the fields of a hash, and has its own text for some errors of commands.
     script = """
         local reply = redis.pcall(unpack(ARGV))
@@ -242,15 +249,27 @@ def test_random_patterns(servers: Servers) -> None:
 
 def test_random_numbers(servers: Servers) -> None:
     generator = random.Random(3)
-    numbers = [sign * 2.0**bits + offset for sign in (1, -1) for bits in (0, 5, 7, 8, 15, 16, 31, 32) for offset in (-1, 0, 1)]
-    # Valkey does not always find the shortest digits of an integer above 2^63, such as 1e23.
-    numbers += [1e19, 1e20, 1.5e22, -1e100]
+    numbers = [
+        sign * 2.0**bits + offset
+        for sign in (1, -1)
+        for bits in (0, 5, 7, 8, 15, 16, 31, 32)
+        for offset in (-1, 0, 1)
+    ]
     numbers += [
-        float(f"{generator.randint(-(10**digits), 10**digits)}e{generator.randint(-25, 7)}")
+        float(f"{generator.randint(-(10**digits), 10**digits)}e{generator.randint(-25, 25)}")
         for digits in generator.choices(range(1, 12), k=300)
     ]
-    commands = [("EVAL", NUMBER_SCRIPT, 1, "number", struct.pack("d", each)) for each in numbers]
+    commands = [("EVAL", NUMBER_SCRIPT, 0, struct.pack("d", each)) for each in numbers]
     assert count_errors(compare_replies(servers, commands)) == 0
+
+    script = "redis.call('SET', KEYS[1], ARGV[1] + 0) return redis.call('GET', KEYS[1])"
+    stores = [("EVAL", script, 1, "number", repr(each)) for each in numbers]
+    actual_texts, expected_texts = (server.run_pipeline(stores) for server in servers)
+    for number, actual, expected in zip(numbers, actual_texts, expected_texts, strict=True):
+        assert float(actual) == number
+        # Valkey's Grisu2 misses the shortest digits of some numbers, and then has 16 or 17.
+        digit_count = len(expected.split(b"e")[0].replace(b".", b"").strip(b"-0"))
+        assert actual == expected or (digit_count >= 16 and len(actual) < len(expected))
 
 
 def test_random_binary_formats(servers: Servers) -> None:
@@ -262,5 +281,7 @@ def test_random_binary_formats(servers: Servers) -> None:
         values = generator.choices([0, 10, -10, 255, 70_000, -1.5, 2**40, 2**63], k=8)
         commands.append(("EVAL_RO", STRUCT_SCRIPT, 0, layout, data, *values))
         message = bytes(generator.choices([0, 0, 1, 2, generator.randint(0x90, 0xFF)], k=9))
-        commands.append(("EVAL_RO", MESSAGE_PACK_SCRIPT, 0, bytes([generator.randint(0x90, 0xFF)]) + message))
+        commands.append(
+            ("EVAL_RO", MESSAGE_PACK_SCRIPT, 0, bytes([generator.randint(0x90, 0xFF)]) + message)
+        )
     assert count_errors(compare_replies(servers, commands)) == 0

@@ -59,7 +59,9 @@ def test_every_declared_key_follows_the_token_rule(connection: RespConnection) -
     run = connection.run_command
     script = "return redis.call('INCR', KEYS[1])"
     assert run("EVAL", script, 2, "free:count", "free:other") == 1
-    assert "a write of 'guarded' needs a token" in run("EVAL", script, 2, "free:count", "guarded").text
+    assert (
+        "a write of 'guarded' needs a token" in run("EVAL", script, 2, "free:count", "guarded").text
+    )
     undeclared = run("EVAL", "return redis.call('INCR', 'guarded')", 1, "free:count")
     assert "not in KEYS: 'guarded'" in undeclared.text
     reader = "return redis.call('MGET', unpack(KEYS))"

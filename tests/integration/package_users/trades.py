@@ -8,9 +8,7 @@ import pairkv
 from pairkv import Outcome, TokenOutcome
 
 WORKER_COUNT = 4
-MOVE_SCRIPT = (
-    "redis.call('DECRBY', KEYS[1], ARGV[1]) return redis.call('INCRBY', KEYS[2], ARGV[1])"
-)
+MOVE_SCRIPT = "redis.call('DECRBY', KEYS[1], ARGV[1]) return redis.call('INCRBY', KEYS[2], ARGV[1])"
 FAILING_SCRIPT = "redis.call('DEL', KEYS[1]) return redis.error_reply(ARGV[1])"
 client = pairkv.Client(sys.argv[1], timeout_seconds=60)
 is_done = threading.Event()
