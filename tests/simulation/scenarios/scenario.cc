@@ -7,6 +7,7 @@
 #include <map>
 #include <set>
 
+#include "chaos/script_executor.h"
 #include "common/check.h"
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
@@ -117,15 +118,28 @@ std::vector<std::string> Scenario::FindKeysOnSeparateNodes(size_t key_count) {
 
 Scenario::PendingResult& Scenario::StartCall(size_t client_index, std::vector<Operation> operations,
                                              CallOptions options) {
+  return StartRecordedCall(cluster_.MakeExecutor(client_index), std::move(operations),
+                           std::move(options));
+}
+
+Scenario::PendingResult& Scenario::StartCallAsScript(size_t client_index,
+                                                     std::vector<Operation> operations,
+                                                     CallOptions options) {
+  return StartRecordedCall(MakeScriptExecutor(cluster_.MakeExecutor(client_index)),
+                           std::move(operations), std::move(options));
+}
+
+Scenario::PendingResult& Scenario::StartRecordedCall(const TransactionExecutor& executor,
+                                                     std::vector<Operation> operations,
+                                                     CallOptions options) {
   Call& call = calls_.emplace_back();
   call.record = checker::DescribeCall(operations, /*clock_id=*/0, now().count());
   call.record.token = options.token;
   call.record.may_be_stale = options.is_checked_later;
-  cluster_.MakeExecutor(client_index)(std::move(operations), std::move(options),
-                                      [this, &call](Result result) {
-                                        checker::RecordResult(result, now().count(), call.record);
-                                        call.result = std::move(result);
-                                      });
+  executor(std::move(operations), std::move(options), [this, &call](Result result) {
+    checker::RecordResult(result, now().count(), call.record);
+    call.result = std::move(result);
+  });
   return call.result;
 }
 

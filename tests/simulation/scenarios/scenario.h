@@ -63,6 +63,9 @@ class Scenario {
   // Every call is recorded in the history. The reference stays valid.
   PendingResult& StartCall(size_t client_index, std::vector<Operation> operations,
                            CallOptions options = {});
+  // Runs `operations` through MakeScriptExecutor.
+  PendingResult& StartCallAsScript(size_t client_index, std::vector<Operation> operations,
+                                   CallOptions options = {});
   Result WaitForResult(const PendingResult& result);
   Result Execute(size_t client_index, std::vector<Operation> operations, CallOptions options = {});
   // These two expect the call to commit. An absent key reads as "".
@@ -95,6 +98,8 @@ class Scenario {
   };
 
   void ConnectClients();
+  PendingResult& StartRecordedCall(const TransactionExecutor& executor,
+                                   std::vector<Operation> operations, CallOptions options);
 
   Simulation simulation_;
   ScopedLogCapture log_capture_;

@@ -25,7 +25,10 @@ std::string EncodeValue(const BucketState& state, char key) {
 // A primary that appends random entries.
 class RandomPrimary {
  public:
-  explicit RandomPrimary(uint32_t seed) : random_(seed) { AppendEntry(MarkerEntry{1}); }
+  explicit RandomPrimary(uint32_t seed, bool has_scripts = false)
+      : random_(seed), has_scripts_(has_scripts) {
+    AppendEntry(MarkerEntry{1});
+  }
 
   void AppendRandomEntries(size_t max_count) {
     for (size_t count = random_() % max_count; count > 0; --count) AppendRandomEntry();
@@ -55,6 +58,13 @@ class RandomPrimary {
     }
   }
 
+  ResolveEntry MakeFirstResolve(bool is_commit) {
+    const AttemptId& attempt = state.prepared_writes().begin()->first;
+    return {.attempt = attempt,
+            .is_commit = is_commit,
+            .deferred_mutations = is_commit ? deferred_mutations_[attempt] : std::string_view()};
+  }
+
   BucketState state;
   std::optional<LogSuffix> suffix;
   std::map<char, std::set<std::string>> past_values;
@@ -67,10 +77,11 @@ class RandomPrimary {
     const uint64_t choice = random_() % 8;
     if (choice == 0) return AppendEntry(UploadEntry{index, value.size(), value});
     if (choice <= 2 && !state.prepared_writes().empty()) {
-      return AppendEntry(ResolveEntry{state.prepared_writes().begin()->first, random_() % 4 != 0});
+      return AppendEntry(MakeFirstResolve(random_() % 4 != 0));
     }
     const std::string_view key = kKeys.substr(random_() % kKeys.size(), 1);
     if (state.FindLock(key) != nullptr) return;
+    if (has_scripts_ && random_() % 2 == 0) return AppendScriptPrepare({0, 1, index}, key, value);
     std::string mutations = MakeMutation(key, value);
     if (const auto uploads = state.uploads().ListUploads(); !uploads.empty()) {
       mutations +=
@@ -82,6 +93,16 @@ class RandomPrimary {
     AppendEntry(WriteEntry{mutations});
   }
 
+  void AppendScriptPrepare(const AttemptId& attempt, std::string_view key, std::string_view value) {
+    using enum MutationType;
+    const std::array writes = {
+        std::string(), EncodeToString(Mutation{kDelete, key}),
+        EncodeToString(Mutation{kPut, key, {}, value}),
+        EncodeToString(Mutation{kPutHash, key, {}, EncodeToString(key, value)})};
+    deferred_mutations_[attempt] = writes.at(random_() % writes.size());
+    AppendEntry(PrepareEntry{attempt, {key}, EncodeToString(Mutation{kLock, key})});
+  }
+
   std::string MakeMutation(std::string_view key, std::string_view value) {
     using enum MutationType;
     constexpr std::array kTypes{kPut,       kDelete,  kAppend,  kAppend,
@@ -91,12 +112,15 @@ class RandomPrimary {
   }
 
   std::mt19937 random_;
+  bool has_scripts_;
+  std::map<AttemptId, std::string> deferred_mutations_;
   std::optional<PreimageTracker> tracker_;
 };
 
-void CheckRandomRecovery(uint32_t seed, bool has_older_copy, size_t max_preimage_bytes) {
+void CheckRandomRecovery(uint32_t seed, bool has_older_copy, size_t max_preimage_bytes,
+                         bool has_scripts = false) {
   SCOPED_TRACE(seed);
-  RandomPrimary primary(seed);
+  RandomPrimary primary(seed, has_scripts);
   primary.AppendRandomEntries(60);
   ByteBuffer image;
   primary.state.EncodeImage(image);
@@ -110,7 +134,7 @@ void CheckRandomRecovery(uint32_t seed, bool has_older_copy, size_t max_preimage
       has_older_copy ? BucketState::DecodeImage(image.view()) : std::make_unique<BucketState>();
   ReplayAcrossGap(primary.suffix->view(), *recovered);
   while (!primary.state.prepared_writes().empty()) {
-    const ResolveEntry commit{primary.state.prepared_writes().begin()->first, /*is_commit=*/true};
+    const ResolveEntry commit = primary.MakeFirstResolve(/*is_commit=*/true);
     primary.AppendEntry(commit);
     ASSERT_TRUE(recovered->Apply(EncodeToString(EntryType::kResolve, commit)));
   }
@@ -131,6 +155,13 @@ TEST(GapReplayTest, KeysWrittenInTheSuffixGetTheirExactValues) {
 TEST(GapReplayTest, MissingPreimageGivesNoKeyAValueThatItNeverHad) {
   for (uint32_t seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     CheckRandomRecovery(seed, /*has_older_copy=*/seed % 2 == 0, /*max_preimage_bytes=*/0);
+  }
+}
+
+TEST(GapReplayTest, DeferredWritesOfScriptsNeedNoPreimages) {
+  for (uint32_t seed = 0; seed < 2000 && !HasFailure(); ++seed) {
+    CheckRandomRecovery(seed, /*has_older_copy=*/seed % 2 == 0,
+                        /*max_preimage_bytes=*/seed % 4 < 2 ? SIZE_MAX : 0, /*has_scripts=*/true);
   }
 }
 
