@@ -16,6 +16,8 @@ static_assert(std::endian::native == std::endian::little);
 
 constexpr size_t kMaxHandshakeFrameBytes = 4096;
 constexpr size_t kMaxPreviewFrameCount = 64;
+// About the size of a client's session at a node, and of its link to one.
+constexpr size_t kHandlerPrefetchBytes = 192;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
 // A dialer upgrades after receiving this many frames, so that neither a short connection nor a mass
@@ -203,7 +205,7 @@ size_t Channel::OnData(std::string_view input) {
   bool destroyed = false;
   destroyed_flag_ = &destroyed;
   size_t offset = 0;
-  size_t previewed_bytes = 0;
+  size_t previewed_bytes = std::exchange(previewed_bytes_, 0);
   partial_frame_bytes_ = 0;
   constexpr size_t kMinSlowFrameBytes = size_t{64} << 10U;
   // A short request can cause much work. Other frames cause work in proportion to their size.
@@ -251,6 +253,12 @@ size_t Channel::OnData(std::string_view input) {
   if (type != MessageType::kRefusal) SendRefusal(status);
   OnClosed(status);
   return input.size();
+}
+
+InputPreviewer* Channel::PreviewData(std::string_view input) {
+  if (previewer_ == nullptr || !is_open_) return nullptr;
+  previewed_bytes_ = previewer_->AddFrames(input);
+  return previewer_;
 }
 
 void Channel::OnClosed(const absl::Status& reason) {
@@ -363,6 +371,8 @@ void Channel::SendUpgrade() {
   if (token == 0) return;
   Send(DatagramUpgrade{token});
   connection_->UpgradeOutput();
+  connection_->AddPrefetchRange(this, sizeof(*this));
+  connection_->AddPrefetchRange(handler_, kHandlerPrefetchBytes);
   is_upgrade_expected_ = true;
 }
 

@@ -63,13 +63,11 @@ struct FrameHeader {
 // `input` has at least kFrameHeaderBytes.
 FrameHeader ReadFrameHeader(std::string_view input);
 
-// Sees each run of complete frames before the first of them is handled.
-class FramePreviewer {
+// Sees each run of complete frames before the first of them is handled. A run may span channels.
+class FramePreviewer : public InputPreviewer {
  public:
-  virtual ~FramePreviewer() = default;
   // `payload` is not validated, and stays valid until Finish returns.
   virtual void AddFrame(MessageType type, std::string_view payload) = 0;
-  virtual void Finish() = 0;
 
   // Adds a run of the complete frames at the start of `input`, and returns its size in bytes.
   size_t AddFrames(std::string_view input);
@@ -150,6 +148,7 @@ class Channel final : private Connection::Handler {
           const Credentials* credentials, Handler& handler);
 
   size_t OnData(std::string_view input) override;
+  InputPreviewer* PreviewData(std::string_view input) override;
   void OnClosed(const absl::Status& reason) override;
   void OnDrained() override { handler_->OnDrained(*this); }
 
@@ -184,6 +183,7 @@ class Channel final : private Connection::Handler {
   Hello remote_;
   uint64_t remote_features_ = 0;
   size_t partial_frame_bytes_ = 0;  // Of a large frame in the connection's input.
+  size_t previewed_bytes_ = 0;  // Of the next input.
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;

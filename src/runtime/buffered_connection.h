@@ -89,6 +89,10 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   void ConsumeOutput(size_t byte_count);
   // Passes `bytes` to the handler, which may destroy this connection.
   void DeliverInput(std::string_view bytes);
+  // Announces that DeliverInput will probably get `bytes`. See Handler::PreviewData.
+  InputPreviewer* PreviewInput(std::string_view bytes) {
+    return input_.empty() && !is_paused_ && !is_close_reported_ ? handler_->PreviewData(bytes) : nullptr;
+  }
   // Removes the input that is queued for the handler.
   ByteBuffer TakeQueuedInput() { return std::move(input_); }
   // The next three call the handler later.

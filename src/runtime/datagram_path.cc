@@ -20,7 +20,7 @@ DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, Datagra
       priority_(owner.GetDatagramPriority()),
       remote_(remote),
       held_flush_count_(runtime.counters().Get("held_flushes")),
-      local_token_(socket.RegisterReceiver(*this)),
+      local_token_(socket.RegisterReceiver(*this, sizeof(*this))),
       timer_(runtime,
              [this] {
                timer_deadline_ = Time::max();
@@ -69,6 +69,16 @@ absl::StatusOr<std::string_view> DatagramPath::ReceiveRecords(std::string_view i
   if (storage.empty()) return last_part;
   storage.Append(last_part);
   return storage.view();
+}
+
+void DatagramPath::PrefetchState() const {
+  for (const auto& [address, byte_count] : prefetch_ranges_) PrefetchBytes(address, byte_count);
+  stream_.PrefetchBuffer();
+}
+
+InputPreviewer* DatagramPath::PreviewDatagram(std::string_view segment) {
+  const std::string_view bytes = stream_.PeekDatagram(segment);
+  return bytes.empty() || remote_token_ == 0 ? nullptr : owner_.PreviewDatagramInput(bytes);
 }
 
 void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segment) {

@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "absl/container/inlined_vector.h"
 #include "runtime/datagram_socket.h"
 #include "runtime/hybrid_stream.h"
 #include "runtime/runtime.h"
@@ -17,6 +18,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
     virtual ~Owner() = default;
     // May destroy the path.
     virtual void OnDatagramInput(std::string_view bytes) = 0;
+    // See Connection::Handler::PreviewData.
+    virtual InputPreviewer* PreviewDatagramInput(std::string_view bytes) = 0;
     // is_flush_due() became true.
     virtual void OnFlushDue() = 0;
     // The most bytes that one packet of the reliable stream carries.
@@ -47,6 +50,9 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   // See Connection.
   void AllowLateRetransmission(size_t byte_count) { non_urgent_bytes_ += byte_count; }
   void SkipPacketSpacing() { skips_packet_spacing_ = true; }
+  void AddPrefetchRange(const void* address, size_t byte_count) {
+    prefetch_ranges_.emplace_back(address, byte_count);
+  }
 
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
@@ -57,6 +63,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   absl::StatusOr<std::string_view> ReceiveRecords(std::string_view input, ByteBuffer& storage);
 
  private:
+  void PrefetchState() const override;
+  InputPreviewer* PreviewDatagram(std::string_view segment) override;
   void OnDatagram(const SocketAddress& source, std::string_view segment) override;
   void SendDatagram(const SegmentHeader& header, std::string_view payload) override;
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
@@ -85,6 +93,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   bool skips_packet_spacing_ = false;
   bool is_receive_enabled_ = true;
   Time timer_deadline_ = Time::max();
+  absl::InlinedVector<std::pair<const void*, size_t>, 4> prefetch_ranges_;
   Timer timer_;
   HybridStream stream_;
 };

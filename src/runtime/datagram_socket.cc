@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
@@ -31,9 +32,9 @@ DatagramSocket::DatagramSocket(Counters& counters, const SocketAddress& address)
       shared_segment_count_(counters.Get("datagram_segments_shared")),
       postponed_count_(counters.Get("datagrams_postponed")) {}
 
-uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver) {
+uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver, size_t prefetch_bytes) {
   uint64_t token = 0;
-  while (token == 0 || !receivers_.emplace(token, &receiver).second) token = GenerateToken();
+  while (token == 0 || !receivers_.emplace(token, Registration{&receiver, prefetch_bytes}).second) token = GenerateToken();
   return token;
 }
 
@@ -102,7 +103,7 @@ void DatagramSocket::SendOldestDatagrams(SendQueue& queue, size_t count) {
   }
 }
 
-void DatagramSocket::DispatchDatagram(const SocketAddress& source, std::string_view datagram) {
+void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::string_view datagram) {
   ++received_count_;
   while (datagram.size() >= kSegmentOverheadBytes) {
     uint64_t token = 0;
@@ -112,10 +113,37 @@ void DatagramSocket::DispatchDatagram(const SocketAddress& source, std::string_v
     const std::string_view segment =
         datagram.substr(sizeof(token), sizeof(header) + header.payload_bytes);
     datagram.remove_prefix(sizeof(token) + segment.size());
-    if (const auto receiver = receivers_.find(token); receiver != receivers_.end()) {
-      receiver->second->OnDatagram(source, segment);
+    receivers_.prefetch(token);
+    received_segments_.push_back({&source, token, segment});
+  }
+}
+
+void DatagramSocket::DispatchSegments() {
+  for (ReceivedSegment& segment : received_segments_) {
+    const auto entry = receivers_.find(segment.token);
+    if (entry == receivers_.end()) continue;
+    segment.receiver = entry->second.receiver;
+    PrefetchBytes(segment.receiver, entry->second.prefetch_bytes);
+  }
+  for (const ReceivedSegment& segment : received_segments_) {
+    if (segment.receiver != nullptr) segment.receiver->PrefetchState();
+  }
+  // All connections of a node have the same previewer.
+  InputPreviewer* last_previewer = nullptr;
+  for (const ReceivedSegment& segment : received_segments_) {
+    if (segment.receiver == nullptr) continue;
+    InputPreviewer* previewer = segment.receiver->PreviewDatagram(segment.bytes);
+    if (previewer == nullptr || previewer == last_previewer) continue;
+    if (last_previewer != nullptr) last_previewer->Finish();
+    last_previewer = previewer;
+  }
+  if (last_previewer != nullptr) last_previewer->Finish();
+  for (const ReceivedSegment& segment : received_segments_) {
+    if (const auto entry = receivers_.find(segment.token); entry != receivers_.end()) {
+      entry->second.receiver->OnDatagram(*segment.source, segment.bytes);
     }
   }
+  received_segments_.clear();
 }
 
 DatagramSocket* DatagramSocketSet::GetSocket(const SocketAddress& address) {

@@ -16,6 +16,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/counters.h"
 #include "runtime/packet_pacer.h"
+#include "runtime/runtime.h"
 #include "runtime/segment_header.h"
 
 namespace pairkv {
@@ -59,6 +60,10 @@ class DatagramSocket {
   class Receiver {
    public:
     virtual ~Receiver() = default;
+    // These two steps precede OnDatagram, and must not change any behavior. Each runs for all
+    // segments of a batch before the next one, so that the cache misses overlap.
+    virtual void PrefetchState() const {}
+    virtual InputPreviewer* PreviewDatagram(std::string_view /*segment*/) { return nullptr; }
     // `segment` follows the token. May unregister any receiver.
     virtual void OnDatagram(const SocketAddress& source, std::string_view segment) = 0;
   };
@@ -69,8 +74,8 @@ class DatagramSocket {
 
   const SocketAddress& address() const { return address_; }
 
-  // Returns an unpredictable token that is not 0.
-  uint64_t RegisterReceiver(Receiver& receiver);
+  // Returns an unpredictable token that is not 0. `prefetch_bytes` is the size of `receiver`.
+  uint64_t RegisterReceiver(Receiver& receiver, size_t prefetch_bytes = 0);
   void UnregisterReceiver(uint64_t token) { receivers_.erase(token); }
 
   // Whether a datagram may wait for further segments while the loop is busy. All segments of one
@@ -102,10 +107,22 @@ class DatagramSocket {
   virtual uint64_t GenerateToken() = 0;
   // Sends at most kBatchSize `datagrams`, each of which may be lost, duplicated or delayed.
   virtual void TransmitDatagrams(std::span<Datagram> datagrams) = 0;
-  // Passes each segment of a received `datagram` to its receiver.
-  void DispatchDatagram(const SocketAddress& source, std::string_view datagram);
+  // Adds the segments of a received `datagram` to a batch. Both arguments stay valid until
+  // DispatchSegments, which passes each segment to its receiver.
+  void AddReceivedDatagram(const SocketAddress& source, std::string_view datagram);
+  void DispatchSegments();
 
  private:
+  struct Registration {
+    Receiver* receiver = nullptr;
+    size_t prefetch_bytes = 0;
+  };
+  struct ReceivedSegment {
+    const SocketAddress* source = nullptr;
+    uint64_t token = 0;
+    std::string_view bytes;
+    Receiver* receiver = nullptr;  // Valid until the first OnDatagram of the batch.
+  };
   struct QueuedDatagram {
     Datagram datagram;
     Time deadline = Time::max();  // Set at the end of the iteration that queued it.
@@ -118,7 +135,8 @@ class DatagramSocket {
   void SendOldestDatagrams(SendQueue& queue, size_t count);
 
   const SocketAddress address_;
-  absl::flat_hash_map<uint64_t, Receiver*> receivers_;
+  absl::flat_hash_map<uint64_t, Registration> receivers_;
+  std::vector<ReceivedSegment> received_segments_;
   uint64_t& sent_count_;
   uint64_t& received_count_;
   uint64_t& shared_segment_count_;

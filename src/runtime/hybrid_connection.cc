@@ -49,6 +49,10 @@ void HybridConnection::SkipPacketSpacing() {
   if (!output().empty()) RequestFlush();
 }
 
+void HybridConnection::AddPrefetchRange(const void* address, size_t byte_count) {
+  if (path_ != nullptr) path_->AddPrefetchRange(address, byte_count);
+}
+
 void HybridConnection::ReceiveFromStream(std::string_view bytes) {
   if (!is_input_upgraded_) return DeliverInput(bytes);
   FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.

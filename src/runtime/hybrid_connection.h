@@ -20,6 +20,7 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
   void UpgradeInput(uint64_t remote_token, std::string_view remainder) final;
   void AllowLateRetransmission(size_t byte_count) final;
   void SkipPacketSpacing() final;
+  void AddPrefetchRange(const void* address, size_t byte_count) final;
 
  protected:
   // `datagram_sockets` is null if datagrams are disabled.
@@ -50,6 +51,7 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
 
  private:
   void OnDatagramInput(std::string_view bytes) final { DeliverInput(bytes); }
+  InputPreviewer* PreviewDatagramInput(std::string_view bytes) final { return PreviewInput(bytes); }
   void OnFlushDue() final { RequestFlush(); }
   DatagramSocket::Priority GetDatagramPriority() const final {
     return is_high_priority() ? DatagramSocket::Priority::kHigh : DatagramSocket::Priority::kNormal;

@@ -93,6 +93,13 @@ std::string_view HybridStream::ReceiveDatagram(std::string_view segment, Time no
   return {};
 }
 
+std::string_view HybridStream::PeekDatagram(std::string_view segment) const {
+  SegmentHeader header;
+  if (segment.size() < sizeof(header)) return {};
+  std::memcpy(&header, segment.data(), sizeof(header));
+  return header.offset == received_offset_ ? segment.substr(sizeof(header)) : std::string_view();
+}
+
 std::optional<std::string_view> HybridStream::ReceiveRecord(std::string_view& input, Time now) {
   if (record_received_bytes_ < sizeof(record_)) {
     const size_t copied_bytes =

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "common/byte_buffer.h"
+#include "common/prefetch.h"
 #include "runtime/packet_pacer.h"
 #include "runtime/resend_timer.h"
 #include "runtime/segment_header.h"
@@ -77,6 +78,8 @@ class HybridStream {
 
   // Returns the part of the payload that continues the stream. Ignores a malformed `segment`.
   std::string_view ReceiveDatagram(std::string_view segment, Time now);
+  // Returns the payload of `segment` if it starts where the received bytes end.
+  std::string_view PeekDatagram(std::string_view segment) const;
   // Removes at most one record from `input`, and returns the part of it that continues the stream,
   // or nullopt if the record is malformed.
   std::optional<std::string_view> ReceiveRecord(std::string_view& input, Time now);
@@ -93,6 +96,7 @@ class HybridStream {
   void FallBackToTcp(Time now);
 
   size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
+  void PrefetchBuffer() const { PrefetchBytes(unacknowledged_.data(), 2 * kCacheLineBytes); }
 
  private:
   struct TimedSend {

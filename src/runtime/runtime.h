@@ -19,6 +19,14 @@ namespace pairkv {
 
 struct TransportTuning;
 
+// Prefetches what the input of one or more connections will touch, so that the cache misses overlap.
+class InputPreviewer {
+ public:
+  virtual ~InputPreviewer() = default;
+  // Follows the last of that input.
+  virtual void Finish() = 0;
+};
+
 // An ordered byte stream. Destroying it makes one non-blocking attempt to send the remaining
 // output and closes it; that is allowed inside any callback, and no callback follows.
 class Connection {
@@ -34,6 +42,9 @@ class Connection {
     virtual void OnClosed(const absl::Status& reason) = 0;
     // Reports that GetUnsentBytes() fell to 0 after NotifyWhenDrained().
     virtual void OnDrained() {}
+    // Announces the probable `input` of the next OnData, and must not change any behavior. `input`
+    // stays valid until the caller has finished the returned previewer, if any.
+    virtual InputPreviewer* PreviewData(std::string_view /*input*/) { return nullptr; }
   };
 
   virtual ~Connection() = default;
@@ -87,6 +98,9 @@ class Connection {
   virtual void AllowLateRetransmission(size_t /*byte_count*/) {}
   // The next output does not wait for the packet spacing of a congested network.
   virtual void SkipPacketSpacing() {}
+  // Names memory that the handler reads for each input, and which need not stay valid. It is
+  // prefetched for each datagram. Needs a reserved token.
+  virtual void AddPrefetchRange(const void* /*address*/, size_t /*byte_count*/) {}
 };
 
 // Stops listening when destroyed.
@@ -114,6 +128,8 @@ class Runtime {
   // Valid in Connection::Handler::OnData. Estimates how long that input has waited for this loop
   // since it reached the host, in the kernel's socket buffers and in the process.
   virtual Duration GetInputDelay() const { return Duration::zero(); }
+  // A client reports each reply, so that a busy loop can receive several for each wakeup.
+  virtual void RecordReply(Duration /*round_trip*/) {}
 
   // A `delay` of 0 runs `callback` in the next loop iteration, after polling for input.
   virtual TimerId Schedule(Duration delay, Callback callback) = 0;

@@ -137,6 +137,7 @@ class TcpConnection final : public HybridConnection,
 
   void UpgradeOutput() override {
     HybridConnection::UpgradeOutput();
+    AddPrefetchRange(this, sizeof(*this));
     ApplyDeadPeerTimeout();
   }
 

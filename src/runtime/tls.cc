@@ -127,6 +127,7 @@ class TlsConnection final : public BufferedConnection,
   void UpgradeOutput() override {
     EncryptOutput(output().size());
     transport_->UpgradeOutput();
+    transport_->AddPrefetchRange(this, sizeof(*this));
   }
   void UpgradeInput(uint64_t remote_token, std::string_view remainder) override {
     if (!remainder.empty() || !record_scanner_.is_at_boundary()) {
@@ -138,6 +139,9 @@ class TlsConnection final : public BufferedConnection,
   }
   void AllowLateRetransmission(size_t byte_count) override { non_urgent_bytes_ += byte_count; }
   void SkipPacketSpacing() override { transport_->SkipPacketSpacing(); }
+  void AddPrefetchRange(const void* address, size_t byte_count) override {
+    transport_->AddPrefetchRange(address, byte_count);
+  }
 
  private:
   // Lets OpenSSL use the transport's buffers, so that it keeps none of its own.

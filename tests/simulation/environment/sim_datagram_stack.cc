@@ -31,7 +31,7 @@ class SimDatagramSocket final : public DatagramSocket {
             // The process owns this socket until it has crashed.
             [this, handle = process.handle()](SimNetwork::DatagramPort source, std::string bytes) {
               if (*handle == nullptr) return;
-              pending_.emplace_back(source, std::move(bytes));
+              pending_.emplace_back(CreateAddress(source.host, source.port), std::move(bytes));
               if (pending_.size() == 1) process_.PostEvent([this] { ReceiveDatagrams(); });
             })) {}
 
@@ -48,14 +48,14 @@ class SimDatagramSocket final : public DatagramSocket {
   }
 
   void ReceiveDatagrams() {
-    for (const auto& [source, bytes] : std::exchange(pending_, {})) {
-      DispatchDatagram(CreateAddress(source.host, source.port), bytes);
-    }
+    const auto datagrams = std::exchange(pending_, {});
+    for (const auto& [source, bytes] : datagrams) AddReceivedDatagram(source, bytes);
+    DispatchSegments();
   }
 
   SimProcess& process_;
   const SimNetwork::DatagramPort port_;
-  std::vector<std::pair<SimNetwork::DatagramPort, std::string>> pending_;
+  std::vector<std::pair<SocketAddress, std::string>> pending_;
 };
 
 class SimHybridConnection final : public HybridConnection, private Connection::Handler {
