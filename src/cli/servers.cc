@@ -37,6 +37,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   spdlog::set_level(spdlog::level::from_str(flags.log_level));
   SetCheckContext(name);
   EventLoopOptions options = flags.loop;
+  options.max_poll_interval = Duration::zero();
   options.tls = flags.security.tls;
   absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::Create(options);
   if (absl::IsInvalidArgument(loop.status())) return MarkUsageError(loop.status());

@@ -52,6 +52,7 @@ void RequestMonitor::RecordReply(const BucketRequest& request, ReplyCode code) {
   const Time now = runtime_.GetTime();
   const Duration sample = std::clamp(now - request.send_time_, Duration(kAveragedSampleCount),
                                      kMaxSampleFactor * round_trip_);
+  runtime_.RecordReply(sample);
   // Backoff by the length of a home's queue would starve the callers that are not in it.
   if (request.content_.mode != ExecuteMode::kFollowsConflict) {
     round_trip_ += (sample - round_trip_) / kAveragedSampleCount;

@@ -183,7 +183,7 @@ class Channel final : private Connection::Handler {
   Hello remote_;
   uint64_t remote_features_ = 0;
   size_t partial_frame_bytes_ = 0;  // Of a large frame in the connection's input.
-  size_t previewed_bytes_ = 0;  // Of the next input.
+  size_t previewed_bytes_ = 0;      // Of the next input.
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;

@@ -91,7 +91,8 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   void DeliverInput(std::string_view bytes);
   // Announces that DeliverInput will probably get `bytes`. See Handler::PreviewData.
   InputPreviewer* PreviewInput(std::string_view bytes) {
-    return input_.empty() && !is_paused_ && !is_close_reported_ ? handler_->PreviewData(bytes) : nullptr;
+    return input_.empty() && !is_paused_ && !is_close_reported_ ? handler_->PreviewData(bytes)
+                                                                : nullptr;
   }
   // Removes the input that is queued for the handler.
   ByteBuffer TakeQueuedInput() { return std::move(input_); }

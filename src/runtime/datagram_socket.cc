@@ -34,7 +34,8 @@ DatagramSocket::DatagramSocket(Counters& counters, const SocketAddress& address)
 
 uint64_t DatagramSocket::RegisterReceiver(Receiver& receiver, size_t prefetch_bytes) {
   uint64_t token = 0;
-  while (token == 0 || !receivers_.emplace(token, Registration{&receiver, prefetch_bytes}).second) token = GenerateToken();
+  while (token == 0 || !receivers_.emplace(token, Registration{&receiver, prefetch_bytes}).second)
+    token = GenerateToken();
   return token;
 }
 

@@ -1,5 +1,6 @@
 #include "runtime/event_loop.h"
 
+#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 
@@ -10,10 +11,12 @@
 #include <mutex>
 #include <random>
 
+#include "absl/time/time.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
 #include "runtime/in_process_connection.h"
+#include "runtime/poll_moderator.h"
 #include "runtime/spin_policy.h"
 #include "runtime/tcp.h"
 #include "runtime/timer_queue.h"
@@ -92,6 +95,9 @@ class LinuxEventLoop final : public EventLoop {
   uint64_t GenerateRandom() override { return random_(); }
   bool ShouldYield() override { return input_scheduler_.IsSliceOver(); }
   Duration GetInputDelay() const override { return input_scheduler_.GetInputDelay(); }
+  void RecordReply(Duration round_trip) override {
+    poll_moderator_.RecordReply(cached_time_, round_trip);
+  }
 
   TimerId Schedule(Duration delay, Callback callback) override {
     return timers_.Schedule(GetTime() + std::clamp(delay, Duration::zero(), kMaxTimerDelay),
@@ -192,6 +198,11 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   void WaitForEvents(Time start_time, Duration timeout) {
+    if (const Duration interval = poll_moderator_.GetInterval(start_time);
+        interval > Duration::zero()) {
+      WaitForPost(std::min(timeout, last_wake_time_ + interval - start_time));
+      return poller_->WaitForEvents(Duration::zero());
+    }
     if (spin_policy_.IsReviewDue(start_time)) {
       const std::optional<Duration> run_queue_time =
           IsThreadPinned() ? ReadRunQueueTime() : std::nullopt;
@@ -206,6 +217,13 @@ class LinuxEventLoop final : public EventLoop {
     }
     poller_->WaitForEvents(timeout - spin_duration);
     spin_policy_.RecordSleep(ReadPreciseTime() - now);
+  }
+
+  void WaitForPost(Duration timeout) {
+    if (timeout <= Duration::zero()) return;
+    pollfd descriptor{.fd = wakeup_.get(), .events = POLLIN};
+    const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
+    ppoll(&descriptor, 1, &limit, nullptr);
   }
 
   Duration GetWaitTimeout() const {
@@ -260,6 +278,7 @@ class LinuxEventLoop final : public EventLoop {
   std::map<std::string, std::weak_ptr<AcceptCallback>> local_listeners_;
   std::mt19937_64 random_ = CreateRandomGenerator();
   SpinPolicy spin_policy_{options_.max_spin_duration};
+  PollModerator poll_moderator_{options_.max_poll_interval};
   bool is_running_ = false;
   bool has_datagram_backlog_ = false;
   Time cached_time_{};

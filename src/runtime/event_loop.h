@@ -26,6 +26,9 @@ struct EventLoopOptions {
   bool use_io_uring_for_disk = true;
   // A busy loop that has a core to itself polls for this long before it sleeps. See SpinPolicy.
   Duration max_spin_duration{};
+  // A loop whose clients get many replies leaves its sockets unwatched for at most this long. See
+  // PollModerator. A server sets it to 0.
+  Duration max_poll_interval{400};
   // Lets connections send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time

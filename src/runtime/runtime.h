@@ -19,7 +19,8 @@ namespace pairkv {
 
 struct TransportTuning;
 
-// Prefetches what the input of one or more connections will touch, so that the cache misses overlap.
+// Prefetches what the input of one or more connections will touch, so that the cache misses
+// overlap.
 class InputPreviewer {
  public:
   virtual ~InputPreviewer() = default;

@@ -73,8 +73,8 @@ class UdpSocket final : public DatagramSocket {
           recvmmsg(socket_.get(), receive_batch_.messages.data(), kBatchSize, 0, nullptr);
       const auto count = static_cast<size_t>(std::max(result, 0));
       for (size_t index = 0; index < count; ++index) {
-        AddReceivedDatagram(received_[index].remote,
-                         {received_[index].bytes.data(), receive_batch_.messages[index].msg_len});
+        AddReceivedDatagram(received_[index].remote, {received_[index].bytes.data(),
+                                                      receive_batch_.messages[index].msg_len});
       }
       DispatchSegments();
       if (count < kBatchSize) return;
