@@ -106,7 +106,7 @@ class NodeImpl final : public Node,
     return buckets_.StartImage(*buckets_.Find(bucket), memory_.budget().GetMaxPreservedBytes());
   }
   absl::Cord EncodeImageTrailer(BucketId bucket) override {
-    return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket));
+    return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket), format_.active_version);
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {

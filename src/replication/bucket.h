@@ -49,7 +49,8 @@ struct alignas(kCacheLineBytes) Bucket {
   WindowCursor cursor;
   // Of the last entries, oldest first, while `cursor` has no window.
   std::vector<absl::Cord> undo_records;
-  std::optional<StablePoint> stable_point;  // As of the end of the last epoch.
+  // As of the end of the last epoch. Without a partner, it is only the start of `suffix`.
+  std::optional<StablePoint> stable_point;
   BucketState state;
 
   const CopyPosition& position() const { return is_log_only ? suffix->end() : state.position(); }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "common/check.h"
+#include "common/format_version.h"
 #include "common/planted_bug.h"
 #include "replication/gap_replay.h"
 #include "replication/local_record.h"
@@ -13,6 +14,53 @@
 
 namespace pairkv {
 namespace {
+
+// If both members restart, either may lack the other's last entries. Without them it would need an
+// image, and a large one does not fit beside the copy that it replaces. So a replay keeps between
+// this many bytes of them and twice as many.
+size_t GetRestartSuffixBytes(const Bucket& bucket) { return bucket.state.GetImageBytes() / 16; }
+
+std::unique_ptr<LogSuffix> BuildSuffix(const Bucket& bucket,
+                                       std::span<const EntryWindow::Record> last_records) {
+  auto suffix = std::make_unique<LogSuffix>(
+      CopyPosition{bucket.position().marker_epoch, bucket.position().index - last_records.size()});
+  for (const EntryWindow::Record& record : last_records) {
+    PAIRKV_CHECK(suffix->AppendEntry(record.entry), "bucket={}", bucket.id);
+  }
+  return suffix;
+}
+
+// Returns the record of the last entries that the partner may lack, or "" if there are none.
+std::string EncodeLastEntries(const Bucket& bucket) {
+  const size_t max_bytes = GetRestartSuffixBytes(bucket);
+  std::unique_ptr<LogSuffix> window_suffix;
+  std::optional<SuffixView> suffix;
+  if (bucket.cursor.window != nullptr) {
+    const auto records = bucket.cursor.window->ListRecords(bucket.cursor.last_offset);
+    size_t count = 0;
+    for (size_t byte_count = 0; count < records.size(); ++count) {
+      byte_count += records[records.size() - 1 - count].entry.size();
+      if (byte_count > max_bytes) break;
+    }
+    window_suffix = BuildSuffix(bucket, std::span(records).last(count));
+    suffix = window_suffix->view();
+  } else if (bucket.suffix != nullptr) {
+    suffix = bucket.suffix->view().GetLastPart(max_bytes);
+  }
+  if (!suffix || suffix->entries.empty()) return {};
+  return EncodeToString(LocalRecordType::kLastEntries, suffix->start, suffix->entries);
+}
+
+bool SetLastEntries(Bucket& bucket, SuffixView suffix) {
+  if (bucket.is_log_only || suffix.ComputeEnd() != bucket.position()) return false;
+  bucket.suffix = std::make_unique<LogSuffix>(suffix.start);
+  bucket.stable_point = {.position = suffix.start};
+  bucket.max_suffix_bytes = 2 * GetRestartSuffixBytes(bucket);
+  while (const std::optional<std::string_view> entry = suffix.PopEntry()) {
+    if (!bucket.suffix->AppendEntry(*entry)) return false;
+  }
+  return true;
+}
 
 // The result shares the memory of `undo_records`.
 absl::Cord EncodeUndoRecords(LocalRecordType type, std::span<const absl::Cord> undo_records) {
@@ -90,7 +138,7 @@ Bucket* BucketTable::Restore(BucketId id, std::string_view image) {
 }
 
 bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
-  if (!IsLocalRecord(record)) return ApplyEntry(bucket, record, /*is_revocable=*/false);
+  if (!IsLocalRecord(record)) return ReplayEntry(bucket, record, /*is_revocable=*/false);
   Decoder decoder(record.substr(1));
   switch (static_cast<LocalRecordType>(record.front())) {
     case LocalRecordType::kRevocableEntry: {
@@ -100,7 +148,7 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
       std::vector<absl::Cord>& records = bucket.undo_records;
       records.erase(records.begin(),
                     records.end() - static_cast<ptrdiff_t>(std::min(kept_count, records.size())));
-      return ApplyEntry(bucket, decoder.remaining(), !IsPlanted(PlantedBug::kReplayForgetsUndo));
+      return ReplayEntry(bucket, decoder.remaining(), !IsPlanted(PlantedBug::kReplayForgetsUndo));
     }
     case LocalRecordType::kUndoRecords: {
       auto records = DecodeUndoRecords(decoder.remaining());
@@ -108,6 +156,15 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
       bucket.undo_records.clear();
       for (const std::string_view bytes : *records) AddUndoRecord(bucket.undo_records, {}, bytes);
       return true;
+    }
+    case LocalRecordType::kLastEntries: {
+      SuffixView suffix;
+      if (!decoder.Read(suffix.start, suffix.entries) || !SetLastEntries(bucket, suffix)) {
+        return false;
+      }
+      return decoder.empty() ||
+             (decoder.remaining().front() == static_cast<char>(LocalRecordType::kUndoRecords) &&
+              Replay(bucket, decoder.remaining()));
     }
     case LocalRecordType::kRollback:
       return RevertEntries(bucket, decoder.remaining());
@@ -133,6 +190,23 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
   return false;
 }
 
+bool BucketTable::ReplayEntry(Bucket& bucket, std::string_view entry, bool is_revocable) {
+  if (bucket.is_log_only) return ApplyEntry(bucket, entry, is_revocable);
+  const size_t max_bytes = 2 * GetRestartSuffixBytes(bucket);
+  if (entry.size() + kMaxVarintBytes > max_bytes / 2) {
+    bucket.suffix.reset();
+  } else {
+    RetainSuffix(bucket, max_bytes);
+    if (bucket.suffix->byte_count() + entry.size() + kMaxVarintBytes > max_bytes) {
+      bucket.suffix->TrimEntries(bucket.suffix->view().GetLastPart(max_bytes / 2).start);
+    }
+  }
+  if (!ApplyEntry(bucket, entry, is_revocable)) return false;
+  bucket.stable_point.reset();
+  if (bucket.suffix != nullptr) bucket.stable_point = {.position = bucket.suffix->view().start};
+  return true;
+}
+
 std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket,
                                                      size_t max_preserved_bytes) const {
   // The state of a log-only bucket is replaced without a record that ends the image.
@@ -140,11 +214,14 @@ std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket,
                                         max_preserved_bytes);
 }
 
-absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket) {
+absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket, uint32_t format_version) {
   if (bucket.is_log_only) return absl::Cord(EncodeSuffixRecord(bucket.suffix->view()));
   const std::vector<absl::Cord> undo_records = ListUndoRecords(bucket);
-  if (undo_records.empty() || IsPlanted(PlantedBug::kCompactionForgetsUndo)) return {};
-  return EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records);
+  absl::Cord trailer(format_version >= kVersion5FormatVersion ? EncodeLastEntries(bucket) : "");
+  if (!undo_records.empty() && !IsPlanted(PlantedBug::kCompactionForgetsUndo)) {
+    trailer.Append(EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records));
+  }
+  return trailer;
 }
 
 bool BucketTable::Append(Bucket& bucket, std::string_view entry) {
@@ -261,12 +338,7 @@ void BucketTable::DetachWindow(Bucket& bucket) {
   if (IsPlanted(PlantedBug::kSuffixStartsAtOwnPosition)) records.clear();
   const CopyPosition start{bucket.position().marker_epoch,
                            bucket.position().index - records.size()};
-  if (!bucket.FindSuffix(start)) {
-    bucket.suffix = std::make_unique<LogSuffix>(start);
-    for (const EntryWindow::Record& record : records) {
-      PAIRKV_CHECK(bucket.suffix->AppendEntry(record.entry), "bucket={}", bucket.id);
-    }
-  }
+  if (!bucket.FindSuffix(start)) bucket.suffix = BuildSuffix(bucket, records);
   RetainSuffix(bucket, kMaxSuffixBytes);
   bucket.stable_point = {cursor.partner, start};
 }

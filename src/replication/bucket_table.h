@@ -51,7 +51,7 @@ class BucketTable {
   [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record);
   // These two implement the methods of WriteAheadLog::Delegate with the same names.
   std::unique_ptr<ImageSource> StartImage(const Bucket& bucket, size_t max_preserved_bytes) const;
-  static absl::Cord EncodeImageTrailer(const Bucket& bucket);
+  static absl::Cord EncodeImageTrailer(const Bucket& bucket, uint32_t format_version);
 
   // Appends an entry of another node, which makes all earlier entries irrevocable. Returns false,
   // and changes nothing, if `entry` is malformed.
@@ -118,6 +118,8 @@ class BucketTable {
   // Returns the size of the header that it has written to `record_buffer_`.
   size_t StartLocalRecord(Bucket& bucket);
   std::string_view FinishLocalRecord(Bucket& bucket, size_t header_bytes);
+  // As ApplyEntry, and keeps the last entries as the bucket's suffix.
+  bool ReplayEntry(Bucket& bucket, std::string_view entry, bool is_revocable);
   // Applies `entry` in memory. It is revocable if `is_revocable` and it is no forced marker.
   bool ApplyEntry(Bucket& bucket, std::string_view entry, bool is_revocable);
   bool RevertLastEntries(Bucket& bucket, size_t entry_count);

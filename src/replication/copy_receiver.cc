@@ -1,5 +1,7 @@
 #include "replication/copy_receiver.h"
 
+#include <spdlog/spdlog.h>
+
 #include <utility>
 #include <vector>
 
@@ -90,7 +92,11 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
   }
   copy->image = std::move(source.partial_image);
   copy->lacks_memory = std::exchange(source.is_discarding_image, false) || !HasRoomForCopy(*copy);
-  if (copy->lacks_memory) context_.CountEvent("images_refused_for_memory");
+  if (copy->lacks_memory) {
+    spdlog::warn("refusing an image of bucket {}, which does not fit within the memory limit",
+                 copy->route.bucket);
+    context_.CountEvent("images_refused_for_memory");
+  }
   source.copies.push_back(*std::move(copy));
   if (source.copies.size() == 1) return InstallCopies(source);
   source.channel->connection().SetReadingPaused(true);

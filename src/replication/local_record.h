@@ -25,6 +25,9 @@ enum class LocalRecordType : uint8_t {
   // An epoch, and then as kSuffix. ReplayAcrossGap applies the entries to the copy, which becomes
   // complete, and the forced marker of that epoch follows.
   kSuffixAfterGap = 70,
+  // A position, and as one string the entries from there to the preceding image, which has already
+  // applied them. A kUndoRecords may follow in the same record.
+  kLastEntries = 71,
 };
 
 inline bool IsLocalRecord(std::string_view record) {

@@ -36,6 +36,12 @@ std::optional<SuffixView> SuffixView::FindPartAfter(CopyPosition position) const
   return part;
 }
 
+SuffixView SuffixView::GetLastPart(size_t max_bytes) const {
+  SuffixView part = *this;
+  while (part.entries.size() > max_bytes && part.PopEntry()) continue;
+  return part;
+}
+
 std::optional<CopyPosition> SuffixView::ComputeEnd() const {
   SuffixView part = *this;
   while (!part.entries.empty()) {

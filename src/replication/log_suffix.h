@@ -20,6 +20,8 @@ struct SuffixView {
   std::optional<std::string_view> PopEntry();
   // Returns the part after `position`, or nullopt unless the suffix passes through `position`.
   std::optional<SuffixView> FindPartAfter(CopyPosition position) const;
+  // Returns the longest part at the end of a well-formed suffix that has at most `max_bytes`.
+  SuffixView GetLastPart(size_t max_bytes) const;
   // Returns nullopt if PopEntry refuses an entry.
   std::optional<CopyPosition> ComputeEnd() const;
 };

@@ -155,7 +155,8 @@ void ViewChanger::ApplyRouteOfOtherPair(Bucket& bucket, const Route& route) {
       return context_.buckets.Drop(route.bucket);
     }
   }
-  if (!bucket.is_log_only) bucket.suffix.reset();
+  // A restarted holder may become the source, and then sends the entries that it has replayed.
+  if (!bucket.is_log_only && !route.IsHolder(self)) bucket.suffix.reset();
 }
 
 }  // namespace pairkv

@@ -67,6 +67,32 @@ class CopyScenario : public testing::Test {
   std::map<size_t, std::string> values_;
 };
 
+// The image of a large bucket would not fit beside the shorter copy.
+TEST_F(CopyScenario, RestartedHoldersWithDifferentLogEndsNeedNoImage) {
+  WriteLargeBucket();
+  for (const bool is_primary_ahead : {true, false}) {
+    SimProgram* ahead = &scenario_.GetPrimary(FormatKey(0));
+    SimProgram* behind = &scenario_.GetBackup(FormatKey(0));
+    if (!is_primary_ahead) std::swap(ahead, behind);
+    const Epoch epoch = scenario_.GetRoute(FormatKey(0)).epoch;
+    behind->storage->SetHealth(SimStorage::Health::kStalled);
+    scenario_.StartCall(1, {MakeIncrement("{large}count")}, {.single_attempt = true});
+    cluster().RunFor(milliseconds(10));
+    for (SimProgram* node : {ahead, behind}) cluster().KillProgram(*node);
+    behind->storage->SetHealth(SimStorage::Health::kHealthy);
+    for (SimProgram* node : {ahead, behind}) cluster().StartProgram(*node);
+    ASSERT_TRUE(cluster().RunUntil(
+        [&] {
+          const Route route = scenario_.GetRoute(FormatKey(0));
+          return route.epoch > epoch && route.is_active;
+        },
+        kFailoverTimeout));
+    EXPECT_EQ(scenario_.Read("{large}count"), is_primary_ahead ? "1" : "2");
+    EXPECT_EQ(CountImages(*ahead) + CountImages(*behind), 0) << is_primary_ahead;
+  }
+  ExpectValuesAndConvergence();
+}
+
 TEST_F(CopyScenario, SourceStopsAtItsWindowWhileNothingIsAcknowledged) {
   WriteLargeBucket();
   SimProgram& backup = scenario_.GetBackup(FormatKey(0));

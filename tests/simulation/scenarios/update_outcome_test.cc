@@ -145,22 +145,40 @@ TEST_F(UpdateOutcomeScenario, TimeoutInTheQueueOfAHotKeyIsAConflict) {
   EXPECT_EQ(counts[Outcome::kCommitted] + counts[Outcome::kConflict], 1500);
 }
 
-TEST_F(UpdateOutcomeScenario, SlowClientCommitsOnAHotKey) {
-  const auto update = [&](const Values&, Transaction& writes) { writes.Set(bank_, "v"); };
-  scenario_.network().SetExtraLatency(scenario_.GetClient(2).host, 60ms);
-  size_t slow_commit_count = 0;
-  size_t fast_commit_count = 0;
-  for (size_t index = 0; index < 5000; ++index) {
-    scenario_.cluster().driver().Schedule(index * 2ms, [&, index] {
-      const bool is_slow = index % 300 == 0 && index < 3000;
-      StartUpdateCall(is_slow ? 2 : index % 2, {bank_}, update, [&, is_slow](const Result& result) {
-        (is_slow ? slow_commit_count : fast_commit_count) += result.is_committed() ? 1 : 0;
+// Ten updates of a slow client among those of fast ones, in a cluster of its own.
+class SlowClientRun final : public UpdateOutcomeScenario {
+ public:
+  size_t CountSlowCommits(Duration start_delay) {
+    scenario_.cluster().RunFor(start_delay);
+    const auto update = [&](const Values&, Transaction& writes) { writes.Set(bank_, "v"); };
+    scenario_.network().SetExtraLatency(scenario_.GetClient(2).host, 60ms);
+    size_t slow_commit_count = 0;
+    size_t fast_commit_count = 0;
+    for (size_t index = 0; index < 5000; ++index) {
+      scenario_.cluster().driver().Schedule(index * 2ms, [&, index] {
+        const bool is_slow = index % 300 == 0 && index < 3000;
+        StartUpdateCall(
+            is_slow ? 2 : index % 2, {bank_}, update, [&, is_slow](const Result& result) {
+              (is_slow ? slow_commit_count : fast_commit_count) += result.is_committed() ? 1 : 0;
+            });
       });
-    });
+    }
+    scenario_.cluster().RunFor(13s);
+    EXPECT_EQ(fast_commit_count, 4990);
+    return slow_commit_count;
   }
-  scenario_.cluster().RunFor(13s);
-  EXPECT_EQ(fast_commit_count, 4990);
-  ExpectKnownIssue(slow_commit_count < 10, "3.10: not all slow updates commit");
+
+ private:
+  void TestBody() override {}
+};
+
+// The count varies with the start time, so one run would show the bug only by chance.
+TEST_F(UpdateOutcomeScenario, SlowClientCommitsOnAHotKey) {
+  size_t min_commit_count = 10;
+  for (int index = 0; index < 8; ++index) {
+    min_commit_count = std::min(min_commit_count, SlowClientRun().CountSlowCommits(index * 1ms));
+  }
+  ExpectKnownIssue(min_commit_count < 10, "3.10: not all slow updates commit");
 }
 
 // One burst of updates in a cluster of its own.
