@@ -119,6 +119,7 @@ the present.
 
 ## Bottlenecks on many machines
 
+- [time-breakdown](time-breakdown.md): each phase of the main job on 200 machines, beside the limit of the hardware
 - [scaling-0.2.0](scaling-0.2.0.md): every run of 0.2.0 on 40 and 200 machines, and each change's gain
 - [unmerged-changes](unmerged-changes.md): three more clusters, and four changes that are not merged
 - [scaling-0.1.3](scaling-0.1.3.md): the figures of 0.1.3 on many machines

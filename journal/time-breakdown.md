@@ -7,3 +7,114 @@ One machine cannot answer these, because its network has no delay and all of its
 1. How far is each phase of the main job from the limit of its hardware, and are the machines busy, waiting, or waiting for a few?
 2. What makes trades late at full size today: failovers, retries on the guild banks, or slow machines?
 3. What breaks first as the rate rises, and what does the loss of a zone of 66 nodes cost?
+
+## Method
+
+200 four-core virtual machines with one node each, in three zones; three more for etcd and the controllers; 100 three-core
+machines with one load thread and ten clients each. Default settings, fresh data, a new seed, 10 s of warm-up, and no machine left out.
+Every packet passes a single-threaded tunnel that runs on its machine's cores, and the hosts are shared with other users.
+
+One script on each machine ran a fixed schedule, with a barrier between the phases:
+
+- It set its clock from one reference before each run, and measured the offset every 8 s. All times below are corrected by that.
+- It measured the hardware before the start: 100 synced writes of 4 KiB, 128 MiB of direct writes, 40 round trips, and 1.5 s of TCP to the next
+  server, while all the others did the same.
+- It sampled `/proc` twice a second: the CPU time of the machine, the process and its event loop, the loop's time in the run queue,
+  the time that the host stole, packets, and the disk. `perf` sampled eight nodes for 8 s.
+- Each load machine sent ten bare UDP round trips per second to random servers. They show the network without pairkv.
+- A victim injected its own fault: SIGKILL, SIGSTOP, a packet filter, or SIGKILL and the deletion of its data. The failover's times are from the
+  controller's log and metrics, and from the benchmark's slow log.
+
+| Hardware, over the servers | Least | Median | Most |
+| --- | --- | --- | --- |
+| Idle round trip, ms | 1.4 | 2.1 | 6.8 |
+| Synced write, ms | 0.11 | 0.17 | 0.40 |
+| Network, each way at once, MB/s | 39 | 211 | 328 |
+| Disk, MB/s | 840 | 2,300 | 3,000 |
+| A fixed computation, s | 0.11 | 0.19 | 0.27 |
+
+## Run A: `2d7e2cff`
+
+40M accounts (35.8 GB), 300,000 ops/s, 1,000 clients, versioned trades, 240 s with 16 faults. **1.84% of the trades were late**; the target is
+0.01%, and an older version had 0.025% on a quieter cluster. The audit was exact, and a history of 188,896 calls had no violation
+(skew bound 25 ms). Of 72M operations, 69 ended unknown, 4 unavailable and 214 as conflicts.
+
+"Computing" is the event loop's user time and "kernel" its system time, both of the median server. "Disk" is the time with a write in
+flight, which overlaps the rest. A failover's row is the median over its eight faults.
+
+| Phase | Limit, and how it is counted | 50% | 90% | Last | Up to the 90%: computing; kernel; disk; waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start, until each node has its buckets | About 0.05 s: a process start, ten round trips and syncs | 2.17 s | 2.19 s | 2.25 s | 1%; 2%; 1%; 97%, of which 1.4 s for etcd's first leader | No tail |
+| Load, by load machine | 1.7 s: 358 MB into each server at 211 MB/s | 8.7 s | 9.9 s | 12.8 s | 19%; 19%; 24%; 62%. No data flowed for 2.5 s, while the load processes set up. The tunnels took 0.9 cores | Slower machines: the last six lost 0.56-0.88 cores to their host, and the median 0.10 |
+| **Run** | | **Typical** | **Slowest 1%** | **0.1%** | | |
+| Bare round trip | 2.1 ms | 3.0 ms | 24 ms | 71 ms | | Starved machines |
+| Read | 2.1 ms: one round trip, with the backup asked in parallel | 6.0 ms | 60 ms | 158 ms | 16%; 25%; 67%; 59%, of which 10 points for a core | The same. A read crosses its primary's machine in two round trips |
+| Write | 4.4 ms: two round trips and a sync | 6.6 ms | 61 ms | 159 ms | | The same |
+| Ordinary trade | 6.5 ms: a read and a write | 13.9 ms | 130 ms | 297 ms | | The same; it touches seven machines |
+| Trade with a guild bank | 6.5 ms | 19.8 ms | 169 ms | 975 ms | | Waiting for the bank's previous trades |
+| **Kill or empty disk** | | **50%** | **90%** | **Last** | | |
+| Detection | 1 ms: one hop | | | 46 ms | Waiting for the control connection to close | Probably the 1,200 other sockets, which close first; not verified |
+| New epoch stored | 3 ms: and one write to etcd | | | 62 ms | 9-15 ms for planning and etcd | |
+| Buckets serve again: the calls that waited have ended | 11 ms: and a hop, a suffix and a write | 84 ms | 97 ms | 170 ms | Waiting, for five round trips | A starved partner or load machine |
+| **Pause or partition** | | | | | | |
+| Detection | 24 ms: the slowest 1% of round trips | | | 120 ms | Waiting for the timeout | 66-100 ms with a healthy controller; 139-309 ms while its machine was starved, which raised the timeout |
+| New epoch stored | 26 ms | | | 134 ms | | |
+| Buckets serve again | 34 ms | 158 ms | 170 ms | 320 ms | | As for a kill |
+| Second copies rebuilt, any fault | 0.2 s: 360 MB from eight partners | 1.2 s | 2.1 s | 3.3 s | Waiting: the copies are paced | Probably the partners with the most buckets; not verified |
+| Audit, by load machine | 1.7 s: 358 MB into each | 3.9 s | 4.1 s | 4.6 s | 25%; 12%; 1%; 63%, for the tunnels | Slower machines: 0.26-0.79 cores stolen, and the median 0.03 |
+
+In the run the nodes' samples were 33% user code, 22% sends, 16% `epoll`, 15% submitting writes, 5% receives and 8% other kernel code. The tunnel and
+the kernel's network code took another 1.23 cores, three times the node. For each operation the nodes received 5.1 datagrams and sent 4.6, ran 2.5
+loop iterations, and made 0.75 synced writes with 5.4 KB. So the typical request waits for round trips, and its machines spend their time on packets.
+
+### The tail
+
+| Late trades | Count | Share of all trades |
+| --- | --- | --- |
+| Slow hops through a starved server | 142,552 | 0.99% |
+| Slow hops on a starved load machine | 63,345 | 0.44% |
+| Retries, nearly all on the guild banks | 38,986 | 0.27% |
+| A route change: 29 exclusions, 36 evictions of nodes that only stalled, moves, and the faults | 19,006 | 0.13% |
+| Of those, the 16 injected faults | 2,378 | 0.017% |
+
+A late trade without a retry counts for the machine that was in most such trades of that second.
+
+| Cores that the host stole from a server in one second | Share of the seconds | Bare round trip, p50; p90, ms | Late trades in that second |
+| --- | --- | --- | --- |
+| Under 0.8 | 92% | 3-4; 5-9 | 0.03 |
+| 0.8-1.0 | 2.7% | 5; 11 | 0.7 |
+| 1.0-1.3 | 2.2% | 6; 13 | 6 |
+| More | 2.6% | 8-12; 19-41 | 105 |
+
+About five servers were that starved at any time, and 102 at some time, in episodes of up to 25 s. The [score](node-score.md) exists for them, and it failed:
+from second 40 to 160 the active controller's own machine lost 1.2-1.8 cores. Every heartbeat was then late, the threshold rose above the
+45 ms that count, and only two nodes were excluded in those 120 s. No server can help the starved load machines, so 0.44% was the floor of this cluster.
+
+### Pushed further
+
+The same cluster and data, one run each. The audit afterwards was exact.
+
+| Offered ops/s, 7 s each | Committed | Late trades | Bare round trip, p50 | Node process, cores | Packets in, per server and second |
+| --- | --- | --- | --- | --- | --- |
+| 450,000 | 450,000 | 5.1% | 4.1 ms | 0.47 | 12,400 |
+| 600,000 | 597,000 | 11% | 6.0 ms | 0.48 | 15,000 |
+| 900,000 | 888,000 | 18% | 10 ms | 0.53 | 17,000 |
+| 1,200,000 | 1,181,000 | 37% | 12 ms | 0.58 | 17,300 |
+| 1,800,000 | 1,761,000 | 98% | 11 ms | 0.63 | 17,800 |
+
+The guild banks break first. Their versioned trades run one for each client round trip, so from about 600,000 ops/s they queue until their
+timeout: they are the missing 1-2% of the commits. Then the tunnels fill, and packet spacing trades latency for throughput. The throughput's limit was
+not reached, and three seconds after the last step the late trades were at their usual level.
+
+A zone of 67 nodes was cut off for 20 s at 300,000 ops/s, with the active controller and etcd's leader. The calls that waited ended after
+**1.29 s** (50%), 1.44 s (90%) and 1.89 s; the target is 0.5 s. The load generators refused 48,534 operations at their limit of unfinished ones.
+
+| Step | Ends at | Why |
+| --- | --- | --- |
+| etcd elects a leader | 0.65 s | Its election timeout is 0.5 to 1 s |
+| A standby takes over | 0.75 s | Its next poll, and a swap |
+| Verdicts | 0.82 s | The nodes register again |
+| About 10,000 new epochs are stored | 0.89 s | |
+| They are sent | 1.07 s | The controller copies the whole delta for each of 133 nodes: a stall of 164 ms with 5,400 page faults |
+| All are activated | 1.5 s | Further deltas of the same size |
+| Second copies: 50%, 90%, last | 7, 13, 22 s | 24 GB, paced; the limit is 0.8 s |
