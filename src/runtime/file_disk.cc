@@ -119,12 +119,20 @@ absl::StatusOr<FileContent> MapFile(FileDescriptor file, size_t byte_count,
   return content;
 }
 
+// The loop collects completions at its next system call, so they need not interrupt its core. That
+// also unloads the core that completes the writes of all processes. Linux 5.19 added the flags.
+bool InitializeRing(io_uring& ring) {
+  constexpr unsigned kFlags = IORING_SETUP_COOP_TASKRUN | IORING_SETUP_TASKRUN_FLAG;
+  return io_uring_queue_init(kRingEntryCount, &ring, kFlags) == 0 ||
+         io_uring_queue_init(kRingEntryCount, &ring, 0) == 0;
+}
+
 class FileDisk final : public Disk {
  public:
   FileDisk(EventLoop& loop, Poller& poller, std::string directory, FileDescriptor lock,
            bool use_io_uring)
       : loop_(loop), directory_(std::move(directory)), lock_(std::move(lock)) {
-    if (use_io_uring && io_uring_queue_init(kRingEntryCount, &ring_, 0) == 0) {
+    if (use_io_uring && InitializeRing(ring_)) {
       ring_watcher_.emplace(poller, ring_.ring_fd, [this] { PollWrites(); });
       is_ring_usable_ = ring_watcher_->SetEnabled(true) == 0;
     }
