@@ -10,7 +10,10 @@ namespace {
 
 // Kept for reuse. More than the minimum are kept only within the size that the log may have.
 constexpr size_t kMinReleasedSegmentCount = 2;
-constexpr size_t kMaxReleasedSegmentCount = 10;
+// Beyond this count, one is removed in each interval. The first compaction after a load releases
+// most of the log at once, and removing those files together delays commits.
+constexpr size_t kSteadyReleasedSegmentCount = 10;
+constexpr Duration kTrimInterval = std::chrono::seconds(16);
 constexpr size_t kSegmentsPerLog = 6;
 constexpr size_t kMaxZerosPerWrittenByte = 2;
 
@@ -235,17 +238,27 @@ void SegmentSet::QuarantineDamagedFiles() {
 
 void SegmentSet::RemoveSurplusFiles(size_t max_total_bytes) {
   const size_t preferred_bytes = GetPreferredSegmentBytes();
-  for (const Segment& segment : std::exchange(files_.released, {})) {
-    const size_t max_count = GetTotalBytes() + segment.file_bytes <= max_total_bytes
-                                 ? kMaxReleasedSegmentCount
-                                 : kMinReleasedSegmentCount;
-    if (files_.released.size() < max_count && 2 * segment.file_bytes >= preferred_bytes &&
+  const std::vector<Segment> candidates = std::exchange(files_.released, {});
+  size_t total_bytes = GetTotalBytes();
+  for (const Segment& segment : candidates) {
+    const bool has_space = files_.released.size() < kMinReleasedSegmentCount ||
+                           total_bytes + segment.file_bytes <= max_total_bytes;
+    if (has_space && 2 * segment.file_bytes >= preferred_bytes &&
         segment.file_bytes <= 4 * preferred_bytes) {
       files_.released.push_back(segment);
+      total_bytes += segment.file_bytes;
     } else {
       disk_.RemoveFile(segment.name.ToString(), MakeErrorReporter());
     }
   }
+  if (files_.released.size() > kSteadyReleasedSegmentCount) trim_timer_.Start(kTrimInterval);
+}
+
+void SegmentSet::TrimReleasedFiles() {
+  if (files_.released.size() <= kSteadyReleasedSegmentCount) return;
+  disk_.RemoveFile(files_.released.back().name.ToString(), MakeErrorReporter());
+  files_.released.pop_back();
+  trim_timer_.Start(kTrimInterval);
 }
 
 Disk::StatusCallback SegmentSet::MakeErrorReporter() {

@@ -77,6 +77,7 @@ class SegmentSet {
   void CreateVersionMarker();
   void QuarantineDamagedFiles();
   void RemoveSurplusFiles(size_t max_total_bytes);
+  void TrimReleasedFiles();
   Disk::StatusCallback MakeErrorReporter();
 
   Runtime& runtime_;
@@ -106,6 +107,7 @@ class SegmentSet {
   AlignedBytes empty_batch_ = AllocateAlignedBytes(kDiskBlockBytes);
   bool is_creating_marker_ = false;
   Callback on_marked_;
+  Timer trim_timer_{runtime_, [this] { TrimReleasedFiles(); }};
 };
 
 }  // namespace pairkv

@@ -157,6 +157,26 @@ TEST_F(WriteAheadLogTest, CompactionSkipsZerosUnderItsImagesAndThenReusesTheFile
   EXPECT_EQ(disk_->created_count(), created_count);
 }
 
+TEST_F(WriteAheadLogTest, SegmentsThatTheFirstCompactionReleasesAreRemovedOneAtATime) {
+  constexpr size_t kSegmentBytes = size_t{64} << 10U;
+  LoadInterleavedBuckets({kSegmentBytes, kSegmentBytes, kSegmentBytes});
+  constexpr uint64_t kReleasedCount = 25;
+  while (GetCounter("log_segments_released") < kReleasedCount) {
+    log_->AppendEntry(0, "");
+    Sync();
+  }
+  size_t removed_count = 0;
+  for (int second = 0; second < 3600; ++second) {
+    const size_t previous_count = files_.size();
+    runtime_.RunIteration(std::chrono::seconds(1));
+    Sync();
+    ASSERT_LE(previous_count, files_.size() + 1);
+    removed_count += previous_count - files_.size();
+  }
+  EXPECT_GT(removed_count, 10);
+  EXPECT_LT(log_->GetTotalBytes(), 3 * GetLiveBytes() + 12 * kSegmentBytes);
+}
+
 TEST_F(WriteAheadLogTest, ZerosAreGrantedEvenlyUntilShortlyBeforeTheSegmentEnds) {
   constexpr size_t kBlockCount = 64;
   constexpr size_t kSegmentBytes = kBlockCount * kDiskBlockBytes;
