@@ -188,16 +188,18 @@ absl::Status RunNode(const NodeFlags& flags) {
                                    disk_origin.files_id);
   PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
   HttpServer http(*loop, credentials);
-  AddMonitoringRoutes(
-      http, *loop, flags.server.security.tls,
-      {.is_ready = [&] { return !front_end.is_stopping && node->GetStatus().is_ready; },
-       .add_metrics =
-           [&](MetricSet& metrics) {
-             AddNodeMetrics(node->GetStatus(), metrics);
-             AddDiskMetrics(flags.data_directory, metrics);
-             front_end.AddMetrics(metrics);
-           },
-       .is_live = [&] { return !node->HasDiskFailed(); }});
+  const auto is_ready = [&] { return !front_end.is_stopping && node->GetStatus().is_ready; };
+  AddProbeRoute(http, "/readyz/replicated", "not ready, or a bucket lacks its second copy",
+                [&] { return is_ready() && node->GetMap().IsFullyReplicated(); });
+  AddMonitoringRoutes(http, *loop, flags.server.security.tls,
+                      {.is_ready = is_ready,
+                       .add_metrics =
+                           [&](MetricSet& metrics) {
+                             AddNodeMetrics(node->GetStatus(), metrics);
+                             AddDiskMetrics(flags.data_directory, metrics);
+                             front_end.AddMetrics(metrics);
+                           },
+                       .is_live = [&] { return !node->HasDiskFailed(); }});
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   // The front end goes first, because it is a client of this node.
   if (fatal_error.ok()) front_end.ShutDown(*loop);

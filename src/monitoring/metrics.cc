@@ -161,15 +161,18 @@ void AddDiskMetrics(const std::string& data_directory, MetricSet& metrics) {
   metrics.Add("node_disk_free_bytes", "Its free space", static_cast<double>(space.available));
 }
 
+void AddProbeRoute(HttpServer& server, const std::string& path, const std::string& failure_text,
+                   const std::function<bool()>& is_passing) {
+  server.AddRoute(path, Role::kNone, [=](const HttpServer::Responder& respond) {
+    respond(is_passing() ? HttpResponse{200, "ok\n"} : HttpResponse{503, failure_text + "\n"});
+  });
+}
+
 void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions& tls,
                          const MonitoredProcess& process) {
   using Responder = HttpServer::Responder;
-  server.AddRoute("/livez", Role::kNone, [process](const Responder& respond) {
-    respond(process.is_live() ? HttpResponse{200, "ok\n"} : HttpResponse{503, "needs a restart\n"});
-  });
-  server.AddRoute("/readyz", Role::kNone, [process](const Responder& respond) {
-    respond(process.is_ready() ? HttpResponse{200, "ok\n"} : HttpResponse{503, "not ready\n"});
-  });
+  AddProbeRoute(server, "/livez", "needs a restart", process.is_live);
+  AddProbeRoute(server, "/readyz", "not ready", process.is_ready);
   server.AddRoute(
       "/metrics", Role::kAdmin,
       [&runtime, process, start_metrics = CollectStartMetrics(tls)](const Responder& respond) {

@@ -42,6 +42,10 @@ struct MonitoredProcess {
   std::function<bool()> is_live = [] { return true; };  // False if only a restart can help.
 };
 
+// Adds a route that needs no password, and answers 200 or 503.
+void AddProbeRoute(HttpServer& server, const std::string& path, const std::string& failure_text,
+                   const std::function<bool()>& is_passing);
+
 // Adds the three routes. /metrics also has the counters of `runtime`, the process's version and
 // usage, and the expiry of the certificates that `tls` names now.
 void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions& tls,

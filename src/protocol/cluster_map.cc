@@ -28,6 +28,13 @@ bool ClusterMap::IsUp(const Member& member) const {
   return info != nullptr && info->is_up && info->incarnation == member.incarnation;
 }
 
+bool ClusterMap::IsFullyReplicated() const {
+  return !routes_.empty() && std::ranges::all_of(routes_, [this](const Route& route) {
+    return route.is_active && !route.has_log_only_holder() && IsUp(route.primary) &&
+           IsUp(route.backup);
+  });
+}
+
 bool ClusterMap::IsFailingOver(const Route& route) const {
   return !route.is_active && !(IsUp(route.first_holder) && IsUp(route.second_holder));
 }

@@ -166,6 +166,8 @@ class ClusterMap {
   bool IsUp(const Member& member) const;
   // Returns true if `route` is inactive and lacks a holder, which cannot redirect its callers.
   bool IsFailingOver(const Route& route) const;
+  // Returns true if every bucket serves from two complete copies on nodes that are up.
+  bool IsFullyReplicated() const;
 
   // Returns the buckets whose route changed. Returns nullopt and changes nothing if `delta` is
   // malformed, belongs to another cluster, or starts after version().
