@@ -14,18 +14,19 @@ namespace {
 // checked this often, and costs the same error as the step count.
 constexpr int kInstructionsPerCheck = 16;
 constexpr uint64_t kStepsPerCheck = 128;
-constexpr int64_t kSlowScriptNs = 500'000;
-constexpr int64_t kMaxCpuTimeNs = 10'000'000;
+constexpr std::chrono::microseconds kMinMeasuredTime{50};
+constexpr std::chrono::microseconds kCpuCheckInterval{500};
+constexpr std::chrono::milliseconds kMaxCpuTime{10};
 
 constexpr std::string_view kStepLimitError =
     "ERR script exceeded the limit of 400000 steps or 10 ms of CPU time";
 constexpr std::string_view kMemoryLimitError =
     "ERR script exceeded the memory limit of 8 MiB in total or 1 MiB for one string or table";
 
-int64_t ReadClockNs(clockid_t clock) {
+std::chrono::nanoseconds ReadSystemClock(clockid_t clock) {
   timespec time{};
   clock_gettime(clock, &time);
-  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 size_t AlignSize(size_t byte_count) { return (byte_count + 7) & ~size_t{7}; }
@@ -55,11 +56,15 @@ bool Sandbox::Execute(absl::FunctionRef<void(lua_State*)> function) {
   current_ = this;
   step_count_ = 0;
   next_check_step_count_ = kStepsPerCheck;
-  start_time_ns_ = ReadClockNs(CLOCK_MONOTONIC);
-  cpu_deadline_ns_.reset();
+  const auto start_cpu_time = ReadSystemClock(CLOCK_THREAD_CPUTIME_ID);
+  const auto start_time = ReadSystemClock(CLOCK_MONOTONIC);
+  next_cpu_check_time_ = start_time + kCpuCheckInterval;
+  cpu_deadline_.reset();
   abort_message_ = {};
   if (setjmp(abort_target_) == 0) function(state_);
   current_ = nullptr;
+  const bool is_short = ReadSystemClock(CLOCK_MONOTONIC) - start_time < kMinMeasuredTime;
+  cpu_time_ = (is_short ? start_cpu_time : ReadSystemClock(CLOCK_THREAD_CPUTIME_ID)) - start_cpu_time;
   return abort_message_.empty();
 }
 
@@ -73,20 +78,20 @@ void Sandbox::RestoreImage(std::string_view image) {
 }
 
 void Sandbox::CheckLimits() {
-  if (step_count_ > kMaxStepCount) {
+  if (step_count_ > kMaxStepCount || IsPastCpuDeadline()) {
     step_count_ = kMaxStepCount;
     Abort(kStepLimitError);
   }
   next_check_step_count_ = step_count_ + kStepsPerCheck;
-  const int64_t now_ns = ReadClockNs(CLOCK_MONOTONIC);
-  if (now_ns - start_time_ns_ < kSlowScriptNs) return;
-  start_time_ns_ = now_ns;
-  const int64_t cpu_time_ns = ReadClockNs(CLOCK_THREAD_CPUTIME_ID);
-  if (!cpu_deadline_ns_) cpu_deadline_ns_ = cpu_time_ns + kMaxCpuTimeNs;
-  if (cpu_time_ns > *cpu_deadline_ns_) {
-    step_count_ = kMaxStepCount;
-    Abort(kStepLimitError);
-  }
+}
+
+bool Sandbox::IsPastCpuDeadline() {
+  const auto now = ReadSystemClock(CLOCK_MONOTONIC);
+  if (now < next_cpu_check_time_) return false;
+  next_cpu_check_time_ = now + kCpuCheckInterval;
+  const auto cpu_time = ReadSystemClock(CLOCK_THREAD_CPUTIME_ID);
+  if (!cpu_deadline_) cpu_deadline_ = cpu_time + kMaxCpuTime;
+  return cpu_time > *cpu_deadline_;
 }
 
 char* Sandbox::Reallocate(char* block, size_t old_bytes, size_t new_bytes) {

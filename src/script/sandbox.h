@@ -7,6 +7,7 @@
 #ifndef PAIRKV_SCRIPT_SANDBOX_H_
 #define PAIRKV_SCRIPT_SANDBOX_H_
 
+#include <chrono>
 #include <csetjmp>
 #include <cstdint>
 #include <lua5.1/lua.hpp>
@@ -51,7 +52,9 @@ class Sandbox {
     }
   }
   void ChargeBytes(size_t byte_count) { ChargeSteps(1 + byte_count / kCopiedBytesPerStep); }
+  // These two are about the last call of Execute. The time is 0 if it was below 50 us.
   uint64_t step_count() const { return step_count_; }
+  std::chrono::nanoseconds cpu_time() const { return cpu_time_; }
 
   // As lua_Alloc, but it never fails. The memory is valid until RestoreImage.
   char* Reallocate(char* block, size_t old_bytes, size_t new_bytes);
@@ -63,6 +66,7 @@ class Sandbox {
 
  private:
   void CheckLimits();
+  bool IsPastCpuDeadline();
 
   static inline constinit thread_local Sandbox* current_ = nullptr;
 
@@ -72,8 +76,10 @@ class Sandbox {
 
   uint64_t step_count_ = 0;
   uint64_t next_check_step_count_ = 0;
-  int64_t start_time_ns_ = 0;
-  std::optional<int64_t> cpu_deadline_ns_;  // Set only once a script is slow: it is a system call.
+  std::chrono::nanoseconds cpu_time_{};
+  std::chrono::nanoseconds next_cpu_check_time_{};  // Monotonic. A CPU time costs a system call.
+  // Set at the first such check, so that one pause of a virtual machine cannot end a short script.
+  std::optional<std::chrono::nanoseconds> cpu_deadline_;
   std::string_view abort_message_;
   std::jmp_buf abort_target_{};
 };

@@ -81,7 +81,7 @@ class ScriptEngine::Implementation {
                         .last_use = ++use_count_};
     if (CompileScript(body)) script.image = sandbox_.SaveImage();
     script.error = error_;
-    compile_step_count_ += sandbox_.step_count();
+    RecordWork();
     cached_bytes_ += GetCachedBytes(script);
     while (cached_bytes_ > kMaxCachedBytes) EvictOldestScript();
     scripts_.emplace(digest, std::move(script));
@@ -101,11 +101,12 @@ class ScriptEngine::Implementation {
       if (!sandbox_.Execute([&](lua_State* state) { output = CallScript(state, script.sha1); })) {
         output = Fail(sandbox_.abort_message());
       }
-      output.step_count = sandbox_.step_count();
+      RecordWork();
     } else {
       output = Fail(script.error);
     }
-    output.step_count += std::exchange(compile_step_count_, 0);
+    output.step_count = std::exchange(step_count_, 0);
+    output.cpu_time = std::exchange(cpu_time_, {});
     return output;
   }
 
@@ -130,6 +131,11 @@ class ScriptEngine::Implementation {
 
   static bool DeclaresNoWrites(std::string_view body) {
     return GetShebang(body).find("no-writes") != std::string_view::npos;
+  }
+
+  void RecordWork() {
+    step_count_ += sandbox_.step_count();
+    cpu_time_ += std::chrono::duration_cast<Duration>(sandbox_.cpu_time());
   }
 
   void OpenLibraries(lua_State* state) {
@@ -210,7 +216,9 @@ class ScriptEngine::Implementation {
   std::map<std::string, CachedScript, std::less<>> scripts_;  // By digest.
   size_t cached_bytes_ = 0;  // Of `scripts_`. At most kMaxCachedBytes.
   uint64_t use_count_ = 0;
-  uint64_t compile_step_count_ = 0;  // Not yet in any ScriptOutput.
+  // Of compilations and runs that no ScriptOutput has reported yet.
+  uint64_t step_count_ = 0;
+  Duration cpu_time_{};
 
   // Of the current call.
   ScriptInput input_;

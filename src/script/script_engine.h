@@ -51,8 +51,11 @@ struct ScriptOutput {
   // For each element of ScriptInput::keys, its encoded Mutations, or empty if it was not written.
   // Expiry times are absolute.
   std::span<const std::string_view> mutations;
-  // The work that the call took, in steps of about 5 ns. A trade takes about 1,000.
+  // The work that the call took, in steps of about 5 ns. A trade takes 200 to 1,000.
   uint64_t step_count = 0;
+  // Of the same work, or 0 if it was short. Steps on long strings take far more than 5 ns. Unlike
+  // the other fields, it differs between two calls with the same input.
+  Duration cpu_time{};
 };
 
 // One serves all buckets of a node. It allocates its Lua heap at the first call.

@@ -44,6 +44,7 @@ ScriptRun ScriptRunner::RunScript(Bucket& home, OperationSpan operations,
   }
   if (!ReadKeys(home, operations, declared.body, time)) return {{{ReplyCode::kUnavailable}}};
   const ScriptArgumentList arguments = DecodeScriptArguments(script);
+  const Time start_time = node_.runtime.ReadPreciseTime();
   const script::ScriptOutput output = engine_.RunScript(
       {.digest = script.field,
        .body = GetScriptSource(script),
@@ -56,7 +57,10 @@ ScriptRun ScriptRunner::RunScript(Bucket& home, OperationSpan operations,
     return make_failure(ErrorCode::kScriptNotCached);
   }
   ++run_counter_;
-  throttle_.RecordRun(script.field, Duration(output.step_count / kScriptStepsPerMicrosecond));
+  // No time passes in the simulator, so there only the steps count.
+  const Duration cpu_time = std::min(output.cpu_time, node_.runtime.ReadPreciseTime() - start_time);
+  throttle_.RecordRun(script.field,
+                      std::max(cpu_time, Duration(output.step_count / kScriptStepsPerMicrosecond)));
   if (output.status == script::ScriptStatus::kFailed) {
     node_.CountEvent("script_failures");
     return make_failure(ErrorCode::kScriptFailed, output.reply);

@@ -24,6 +24,13 @@ redis.call('DECRBY', KEYS[1], ARGV[1])
 redis.call('SET', KEYS[3], cjson.encode(bank))
 return bank.gold)";
 
+constexpr std::string_view kStructTrade = R"(
+local record = redis.call('GET', KEYS[3])
+local balance, trade_count = struct.unpack('<i8I8', record, 17)
+local holding = struct.pack('<i8I8', balance + ARGV[1], trade_count + 1)
+redis.call('DECRBY', KEYS[1], ARGV[1])
+return redis.call('SET', KEYS[3], record:sub(1, 16) .. holding .. record:sub(33)))";
+
 void MeasureScript(std::string_view name, std::string_view body, int run_count) {
   std::string bank = R"({"gold":123456,"items":{"sword":1)";
   for (int index = 0; bank.size() < 590; ++index)
@@ -51,12 +58,14 @@ int main() {
   using namespace pairkv::script;  // NOLINT(google-build-using-namespace)
   MeasureScript("empty", "return 1", 100'000);
   MeasureScript("counter trade", kCounterTrade, 100'000);
+  MeasureScript("struct trade", kStructTrade, 100'000);
   MeasureScript("600-byte JSON trade", kJsonTrade, 20'000);
   MeasureScript("endless loop", "while true do end", 20);
   MeasureScript("endless allocation", "local t while true do t = {t} end", 20);
   MeasureScript("endless commands", "while true do redis.call('GET', KEYS[1]) end", 20);
   MeasureScript("backtracking pattern", "('a'):rep(999):find('.-.-.-.-x')", 20);
   MeasureScript("long number", "local s = ('1'):rep(1e6) while true do local x = s + 0 end", 20);
+  MeasureScript("few long numbers", "local s = ('1'):rep(2e5) for i = 1, 30 do local x = s + 0 end", 20);
   MeasureScript("long upper case", "local s = ('a'):rep(5e5) while true do s:upper() end", 20);
   MeasureScript("quadratic parse", "loadstring('return ' .. ('x and '):rep(5e4) .. 'x')", 20);
 }

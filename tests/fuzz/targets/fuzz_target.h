@@ -25,6 +25,7 @@ std::vector<FuzzTarget> ListRespTargets();
 std::vector<FuzzTarget> ListFrameTargets();
 std::vector<FuzzTarget> ListStoreTargets();
 std::vector<FuzzTarget> ListFileTargets();
+std::vector<FuzzTarget> ListScriptTargets();
 
 // An input with several parts separates them by a marker, because length prefixes would not
 // survive the insertions and deletions of a mutation.

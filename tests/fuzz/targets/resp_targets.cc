@@ -85,6 +85,8 @@ Inputs GenerateRequestSeeds() {
       {"WATCH a h", "MULTI", "INCR a", "HSETNX h g 1", "PING", "EXEC", "MULTI", "DISCARD"},
       {"HELLO 3 AUTH default password SETNAME name", "HGETALL h", "GET c", "RESET", "QUIT"},
       {"SCAN 0 MATCH [a-c]* COUNT 10 TYPE string", "KEYS ?", "DBSIZE", "INFO", "SELECT 0"},
+      {"EVAL return{redis.call('INCR',KEYS[1]),ARGV} 2 a h x", "SCRIPT LOAD return(1)",
+       "TXN.RUN t EVAL return(redis.pcall(unpack(ARGV))) 2 b h HSET h g 1", "SCRIPT FLUSH"},
       {"CLIENT ORDERING KEY", "CLIENT SETNAME x", "COMMAND COUNT", "CONFIG GET *", "ECHO x"},
       {"MULTI", "TXN.NORETRY", "TXN.ID t", "CHECK a MIN 1", "HCHECK h f EQ 2", "GETV a", "DECR a",
        "INCR c", "EXEC"},
