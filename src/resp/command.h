@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "commands/command_table.h"
+#include "policy/script_throttle.h"
 #include "resp/buffer_pool.h"
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
@@ -98,6 +99,7 @@ struct ServerState {
   ReplyBudget reply_budget{runtime, options.tuning};
   BufferPool buffers{runtime, options};
   script::ScriptEngine script_compiler;  // Only checks the syntax. Nodes run the scripts.
+  ScriptThrottle compile_throttle;
   ReservationCredits reservation_credits;
   bool is_stopping = false;
   uint64_t command_count = 0;

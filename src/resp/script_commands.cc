@@ -12,6 +12,15 @@
 namespace pairkv::resp {
 namespace {
 
+// A body can take 10 ms to compile. Under a flood of those, only the nodes report syntax errors.
+void CheckSyntax(CommandContext& context, std::string_view body) {
+  ServerState& server = context.server;
+  const Time start_time = server.runtime.ReadPreciseTime();
+  if (!server.compile_throttle.IsAdmitted("", start_time)) return;
+  context.Fail(server.script_compiler.CheckSyntax(body));
+  server.compile_throttle.RecordRun("", server.runtime.ReadPreciseTime() - start_time);
+}
+
 // Caches `body` and returns its SHA-1, or calls Fail.
 std::string LoadScript(CommandContext& context, std::string_view body) {
   if (body.size() > kMaxScriptBytes) {
@@ -21,7 +30,7 @@ std::string LoadScript(CommandContext& context, std::string_view body) {
   std::string sha1 = ComputeScriptDigest(body);
   ScriptCache& cache = *context.server.options.script_cache;
   if (cache.FindScript(sha1) != nullptr) return sha1;
-  context.Fail(context.server.script_compiler.CheckSyntax(body));
+  CheckSyntax(context, body);
   if (context.error.empty()) cache.AddScript(sha1, body);
   return sha1;
 }

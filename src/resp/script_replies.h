@@ -10,7 +10,7 @@ namespace pairkv::resp {
 
 inline constexpr std::string_view kScriptTooLargeError =
     "ERR script call is too large: the limits are 256 keys, and 256 KiB for each of the body, the "
-    "arguments, and the values of the keys outside one bucket";
+    "arguments, and the values of the keys in one bucket";
 
 // `encoded` is as in protocol/script_reply.h. Writes exactly one value, even if it is malformed.
 void WriteScriptReply(std::string_view encoded, commands::ReplyBuilder& reply);

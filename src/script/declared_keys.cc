@@ -35,7 +35,10 @@ void DeclaredKeys::StartScript(const ScriptInput& input) {
   }
   keys_.clear();
   mutations_.resize(std::max(mutations_.size(), input.keys.size()));
-  for (const ScriptKey& key : input.keys) keys_.emplace_back(key.key, key.record);
+  for (const ScriptKey& key : input.keys) {
+    keys_.emplace_back(key.key, key.record);
+    if (key.record.is_packed_hash()) ChargeSteps(keys_.back().field_count());
+  }
   mutation_bytes_ = 0;
 }
 

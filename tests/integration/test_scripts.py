@@ -91,6 +91,8 @@ def test_call_beyond_a_limit_is_refused_and_applies_nothing(connection: RespConn
         (write, 18, *keys[:2], *keys[200:216]),
     ]:
         assert "too large" in run("EVAL", *call).text
+    long_reply = ("EVAL", write + "return ('x'):rep(70000)", 2, *keys[:2])
+    assert "with a token the limit is 64 KiB" in run("TXN.RUN", "long reply", *long_reply).text
     assert "1024 bytes" in run("EVAL", write, 1, "free:" + "k" * 1020).text
     for ending in [
         "while true do pcall(function() while true do end end) end",
