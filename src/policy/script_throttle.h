@@ -15,10 +15,10 @@ namespace pairkv {
 class ScriptThrottle {
  public:
   static constexpr Duration kMaxShortDuration = std::chrono::microseconds(100);
-  // From this debt on, the scripts that have caused it are refused.
+  // From this debt on, only scripts whose last run was short are admitted.
   static constexpr Duration kMaxDebt = std::chrono::milliseconds(4);
-  // From this one on all are, because each call may bring a new script.
-  static constexpr Duration kMaxTotalDebt = 3 * kMaxDebt;
+  // From this one on none is, because any number of those may become long.
+  static constexpr Duration kMaxTotalDebt = 10 * kMaxDebt;
 
   bool IsAdmitted(std::string_view digest, Time now);
   void RecordRun(std::string_view digest, Duration duration);
@@ -26,7 +26,7 @@ class ScriptThrottle {
  private:
   Duration debt_{};
   Time update_time_{};
-  absl::flat_hash_set<std::string> long_digests_;  // Empty while `debt_` is 0.
+  absl::flat_hash_set<std::string> short_digests_;
 };
 
 }  // namespace pairkv

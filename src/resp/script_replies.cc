@@ -68,7 +68,8 @@ void WriteScriptFailure(const Result& result, commands::ReplyBuilder& reply) {
     case ErrorCode::kTransactionTooLarge:
       return reply.WriteError(kScriptTooLargeError);
     case ErrorCode::kResultTooLarge:
-      return reply.WriteError("ERR the script's reply is too large: with a token the limit is 64 KiB");
+      return reply.WriteError(
+          "ERR the script's reply is too large: with a token the limit is 64 KiB");
     default:
       return reply.WriteError(commands::DescribeError(result.error, ""));
   }

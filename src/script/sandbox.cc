@@ -64,7 +64,8 @@ bool Sandbox::Execute(absl::FunctionRef<void(lua_State*)> function) {
   if (setjmp(abort_target_) == 0) function(state_);
   current_ = nullptr;
   const bool is_short = ReadSystemClock(CLOCK_MONOTONIC) - start_time < kMinMeasuredTime;
-  cpu_time_ = (is_short ? start_cpu_time : ReadSystemClock(CLOCK_THREAD_CPUTIME_ID)) - start_cpu_time;
+  cpu_time_ =
+      (is_short ? start_cpu_time : ReadSystemClock(CLOCK_THREAD_CPUTIME_ID)) - start_cpu_time;
   return abort_message_.empty();
 }
 

@@ -65,7 +65,8 @@ int main() {
   MeasureScript("endless commands", "while true do redis.call('GET', KEYS[1]) end", 20);
   MeasureScript("backtracking pattern", "('a'):rep(999):find('.-.-.-.-x')", 20);
   MeasureScript("long number", "local s = ('1'):rep(1e6) while true do local x = s + 0 end", 20);
-  MeasureScript("few long numbers", "local s = ('1'):rep(2e5) for i = 1, 30 do local x = s + 0 end", 20);
+  MeasureScript("few long numbers", "local s = ('1'):rep(2e5) for i = 1, 30 do local x = s + 0 end",
+                20);
   MeasureScript("long upper case", "local s = ('a'):rep(5e5) while true do s:upper() end", 20);
   MeasureScript("quadratic parse", "loadstring('return ' .. ('x and '):rep(5e4) .. 'x')", 20);
 }

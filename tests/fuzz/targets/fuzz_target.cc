@@ -18,8 +18,8 @@ std::string EncodeEntry(const Entry& entry) {
 
 std::vector<FuzzTarget> ListTargets() {
   std::vector<FuzzTarget> targets;
-  for (const auto& group :
-       {ListRespTargets(), ListFrameTargets(), ListStoreTargets(), ListFileTargets(), ListScriptTargets()}) {
+  for (const auto& group : {ListRespTargets(), ListFrameTargets(), ListStoreTargets(),
+                            ListFileTargets(), ListScriptTargets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;
