@@ -69,6 +69,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   void SendDatagram(const SegmentHeader& header, std::string_view payload) override;
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
   size_t GetMaxPayloadBytes() const override;
+  bool HasSegmentationOffload() const override { return socket_.HasSegmentationOffload(); }
   void OnLoss() override { runtime_.counters().Increment("datagram_fallbacks"); }
   void RecordMissedDatagram(Time now) override { sockets_.RecordMissedDatagram(now); }
   Time GetLastMissTime() const override { return sockets_.last_miss_time(); }

@@ -9,7 +9,7 @@ namespace pairkv {
 namespace {
 
 constexpr size_t kMaxSocketCount = 16;
-constexpr size_t kMaxSpareDatagramCount = 256;
+constexpr size_t kMaxSpareBufferCount = 256;
 
 }  // namespace
 
@@ -46,59 +46,68 @@ void DatagramSocket::QueueSegment(const SocketAddress& destination, uint64_t tok
   PAIRKV_CHECK(std::max(byte_count, max_shared_bytes) <= kMaxDatagramBytes,
                "byte_count={} max_shared_bytes={}", byte_count, max_shared_bytes);
   SendQueue& queue = priority == Priority::kHigh ? high_priority_queue_ : backlog_;
-  Datagram*& datagram = queue.last_by_destination[destination];
-  if (datagram != nullptr && datagram->bytes.size() + byte_count <= max_shared_bytes) {
+  const size_t datagram_bytes = std::max(byte_count, max_shared_bytes);
+  DatagramRun*& run = queue.last_by_destination[destination];
+  const bool may_append = run != nullptr && run->datagram_bytes == datagram_bytes;
+  // Of the last datagram, or 0 if that is full.
+  const size_t used_bytes = may_append ? run->bytes.size() % datagram_bytes : 0;
+  if (used_bytes > 0 && used_bytes + byte_count <= datagram_bytes) {
     ++shared_segment_count_;
-  } else {
-    datagram = &queue.datagrams.emplace_back().datagram;
-    datagram->remote = destination;
+  } else if (!may_append || used_bytes > 0 || !HasSegmentationOffload() ||
+             run->bytes.size() + datagram_bytes >
+                 std::min(kMaxRunBytes, kMaxRunDatagramCount * datagram_bytes)) {
+    run = &queue.runs.emplace_back().run;
+    run->remote = destination;
+    run->datagram_bytes = datagram_bytes;
     if (!spare_buffers_.empty()) {
-      datagram->bytes = std::move(spare_buffers_.back());
+      run->bytes = std::move(spare_buffers_.back());
       spare_buffers_.pop_back();
     }
   }
-  datagram->bytes.append(reinterpret_cast<const char*>(&token), sizeof(token))
+  run->bytes.append(reinterpret_cast<const char*>(&token), sizeof(token))
       .append(reinterpret_cast<const char*>(&header), sizeof(header))
       .append(payload);
 }
 
 void DatagramSocket::SendHighPriorityDatagrams() {
-  SendOldestDatagrams(high_priority_queue_, high_priority_queue_.datagrams.size());
+  SendOldestRuns(high_priority_queue_, high_priority_queue_.runs.size());
 }
 
 bool DatagramSocket::SendDueDatagrams(Time now, size_t min_count) {
   if (std::exchange(is_backlog_expired_, false)) SendQueuedDatagrams();
   SendHighPriorityDatagrams();
-  std::deque<QueuedDatagram>& datagrams = backlog_.datagrams;
-  size_t count = std::min(datagrams.size(), min_count);
-  while (count < datagrams.size() && datagrams[count].deadline <= now) ++count;
-  SendOldestDatagrams(backlog_, count);
-  for (auto queued = datagrams.rbegin();
-       queued != datagrams.rend() && queued->deadline == Time::max(); ++queued) {
+  std::deque<QueuedRun>& runs = backlog_.runs;
+  size_t count = std::min(runs.size(), min_count);
+  while (count < runs.size() && runs[count].deadline <= now) ++count;
+  SendOldestRuns(backlog_, count);
+  for (auto queued = runs.rbegin(); queued != runs.rend() && queued->deadline == Time::max();
+       ++queued) {
     queued->deadline = now + kMaxBacklogDelay;
     ++postponed_count_;
   }
-  return !datagrams.empty();
+  return !runs.empty();
 }
 
 void DatagramSocket::SendQueuedDatagrams() {
   SendHighPriorityDatagrams();
-  SendOldestDatagrams(backlog_, backlog_.datagrams.size());
+  SendOldestRuns(backlog_, backlog_.runs.size());
 }
 
-void DatagramSocket::SendOldestDatagrams(SendQueue& queue, size_t count) {
-  sent_count_ += count;
+void DatagramSocket::SendOldestRuns(SendQueue& queue, size_t count) {
   while (count > 0) {
-    for (; count > 0 && batch_.size() < kBatchSize; --count, queue.datagrams.pop_front()) {
-      Datagram& datagram = queue.datagrams.front().datagram;
-      const auto last = queue.last_by_destination.find(datagram.remote);
-      if (last->second == &datagram) queue.last_by_destination.erase(last);
-      batch_.push_back(std::move(datagram));
+    for (; count > 0 && batch_.size() < kBatchSize; --count, queue.runs.pop_front()) {
+      DatagramRun& run = queue.runs.front().run;
+      const auto last = queue.last_by_destination.find(run.remote);
+      if (last->second == &run) queue.last_by_destination.erase(last);
+      sent_count_ += run.CountDatagrams();
+      batch_.push_back(std::move(run));
     }
     TransmitDatagrams(batch_);
-    for (Datagram& datagram : batch_) {
-      if (spare_buffers_.size() == kMaxSpareDatagramCount) break;
-      spare_buffers_.emplace_back(std::move(datagram.bytes)).clear();
+    for (DatagramRun& run : batch_) {
+      if (spare_buffers_.size() == kMaxSpareBufferCount) break;
+      // Every buffer would otherwise grow to the size of the longest run.
+      if (spare_buffers_.size() >= kBatchSize && run.bytes.capacity() > kMaxDatagramBytes) continue;
+      spare_buffers_.emplace_back(std::move(run.bytes)).clear();
     }
     batch_.clear();
   }

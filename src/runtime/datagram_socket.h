@@ -50,6 +50,9 @@ union SocketAddress {
 class DatagramSocket {
  public:
   static constexpr size_t kMaxDatagramBytes = 8192;
+  // The limits of a DatagramRun, which are within those of Linux.
+  static constexpr size_t kMaxRunBytes = size_t{32} << 10U;
+  static constexpr size_t kMaxRunDatagramCount = 64;
   static constexpr size_t kSegmentOverheadBytes = sizeof(uint64_t) + sizeof(SegmentHeader);
   // A loop sends this many datagrams between clients and nodes before it polls again. The others
   // collect further segments meanwhile, for up to kMaxBacklogDelay. See
@@ -74,6 +77,9 @@ class DatagramSocket {
 
   const SocketAddress& address() const { return address_; }
 
+  // Whether several full datagrams to one destination cost little more CPU time than one.
+  virtual bool HasSegmentationOffload() const { return false; }
+
   // Returns an unpredictable token that is not 0. `prefetch_bytes` is the size of `receiver`.
   uint64_t RegisterReceiver(Receiver& receiver, size_t prefetch_bytes = 0);
   void UnregisterReceiver(uint64_t token) { receivers_.erase(token); }
@@ -88,7 +94,7 @@ class DatagramSocket {
                     std::string_view payload, size_t max_shared_bytes,
                     Priority priority = Priority::kNormal);
   void SendHighPriorityDatagrams();
-  // Ends a loop iteration. Of the normal datagrams, sends the oldest `min_count` and those that are
+  // Ends a loop iteration. Of the normal runs, sends the oldest `min_count` and those that are
   // overdue. Returns true if others remain.
   bool SendDueDatagrams(Time now, size_t min_count);
   void SendQueuedDatagrams();
@@ -98,15 +104,22 @@ class DatagramSocket {
  protected:
   static constexpr size_t kBatchSize = 32;
 
-  struct Datagram {
+  // Datagrams to one destination, which pass the kernel as one buffer.
+  struct DatagramRun {
+    size_t CountDatagrams() const { return (bytes.size() + datagram_bytes - 1) / datagram_bytes; }
+    std::string_view GetDatagram(size_t index) const {
+      return std::string_view(bytes).substr(index * datagram_bytes, datagram_bytes);
+    }
+
     SocketAddress remote;
+    size_t datagram_bytes = 0;  // Not 0. Only the last datagram may be shorter.
     std::string bytes;
   };
 
   // Returns an unpredictable number.
   virtual uint64_t GenerateToken() = 0;
-  // Sends at most kBatchSize `datagrams`, each of which may be lost, duplicated or delayed.
-  virtual void TransmitDatagrams(std::span<Datagram> datagrams) = 0;
+  // Sends at most kBatchSize `runs`. Each datagram may be lost, duplicated or delayed.
+  virtual void TransmitDatagrams(std::span<DatagramRun> runs) = 0;
   // Adds the segments of a received `datagram` to a batch. Both arguments stay valid until
   // DispatchSegments, which passes each segment to its receiver.
   void AddReceivedDatagram(const SocketAddress& source, std::string_view datagram);
@@ -123,16 +136,16 @@ class DatagramSocket {
     std::string_view bytes;
     Receiver* receiver = nullptr;  // Valid until the first OnDatagram of the batch.
   };
-  struct QueuedDatagram {
-    Datagram datagram;
+  struct QueuedRun {
+    DatagramRun run;
     Time deadline = Time::max();  // Set at the end of the iteration that queued it.
   };
   struct SendQueue {
-    std::deque<QueuedDatagram> datagrams;
-    absl::flat_hash_map<SocketAddress, Datagram*> last_by_destination;  // Into `datagrams`.
+    std::deque<QueuedRun> runs;
+    absl::flat_hash_map<SocketAddress, DatagramRun*> last_by_destination;  // Into `runs`.
   };
 
-  void SendOldestDatagrams(SendQueue& queue, size_t count);
+  void SendOldestRuns(SendQueue& queue, size_t count);
 
   const SocketAddress address_;
   absl::flat_hash_map<uint64_t, Registration> receivers_;
@@ -144,7 +157,7 @@ class DatagramSocket {
   SendQueue high_priority_queue_;
   SendQueue backlog_;
   bool is_backlog_expired_ = false;
-  std::vector<Datagram> batch_;  // Empty between calls.
+  std::vector<DatagramRun> batch_;  // Empty between calls.
   std::vector<std::string> spare_buffers_;
 };
 

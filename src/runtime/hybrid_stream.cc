@@ -198,7 +198,8 @@ Duration HybridStream::GetPathSpacing() const {
 bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
   return is_path_validated_ && !is_record_due_ && acked_offset_ >= record_end_offset_ &&
          now < last_record_time_ + kTcpRefreshInterval &&
-         (byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ || IsLossy(now)) &&
+         (byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ || IsLossy(now) ||
+          (delegate_.HasSegmentationOffload() && CanResend())) &&
          IsWithinUnacknowledgedLimit(byte_count);
 }
 

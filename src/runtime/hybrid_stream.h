@@ -37,6 +37,7 @@ class HybridStream {
   static constexpr std::chrono::seconds kTcpRefreshInterval{30};
   // About the initial congestion window of TCP.
   static constexpr size_t kMaxUnacknowledgedBytes = size_t{16} << 10U;
+  // Without segmentation offload, a record is cheaper than more datagrams.
   static constexpr size_t kMaxDatagramsPerFlush = 2;
 
   class Delegate {
@@ -47,6 +48,8 @@ class HybridStream {
     virtual bool CanReachRemote() const = 0;
     // Called for each probe, because the path's MTU may change.
     virtual size_t GetMaxPayloadBytes() const = 0;
+    // See DatagramSocket.
+    virtual bool HasSegmentationOffload() const = 0;
     // A timeout or a gap at this end started a repair over TCP.
     virtual void OnLoss() = 0;
     // A datagram to this end was lost or overtaken. Unlike a timeout, a stall does not cause that.

@@ -38,12 +38,16 @@ class SimDatagramSocket final : public DatagramSocket {
  private:
   uint64_t GenerateToken() override { return process_.GenerateRandom(); }
 
-  void TransmitDatagrams(std::span<Datagram> datagrams) override {
+  bool HasSegmentationOffload() const override { return port_.host % 4 != 3; }
+
+  void TransmitDatagrams(std::span<DatagramRun> runs) override {
     if (!process_.is_alive()) return;
-    for (const Datagram& datagram : datagrams) {
-      const std::string_view bytes = datagram.bytes;
-      process_.network().simulation().MixIntoHash(HashBytes(bytes));
-      process_.network().SendDatagram(port_, GetPort(datagram.remote), bytes);
+    for (const DatagramRun& run : runs) {
+      for (size_t index = 0; index < run.CountDatagrams(); ++index) {
+        const std::string_view bytes = run.GetDatagram(index);
+        process_.network().simulation().MixIntoHash(HashBytes(bytes));
+        process_.network().SendDatagram(port_, GetPort(run.remote), bytes);
+      }
     }
   }
 

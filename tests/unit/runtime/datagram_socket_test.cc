@@ -10,7 +10,9 @@ namespace {
 struct RecordingReceiver : DatagramSocket::Receiver {
   void OnDatagram(const SocketAddress& /*source*/, std::string_view segment) override {
     payloads += segment.substr(sizeof(SegmentHeader));
+    if (on_datagram != nullptr) on_datagram();
   }
+  Callback on_datagram;
   std::string payloads;
 };
 
@@ -76,6 +78,28 @@ TEST_F(DatagramSocketTest, KeepsTheOrderAndTheSizeLimitAcrossBatches) {
   EXPECT_EQ(first_.payloads, expected);
 }
 
+TEST_F(DatagramSocketTest, RunsOfFullDatagramsArriveCompleteBeyondTheLimitsOfOneRun) {
+  std::string expected;
+  for (const size_t payload_bytes : {10, 1400}) {
+    for (int index = 0; index < 70; ++index) {
+      const std::string payload(payload_bytes - (index == 69 ? 1 : 0), static_cast<char>(index));
+      QueueSegment(first_token_, payload, DatagramSocket::kSegmentOverheadBytes + payload_bytes);
+      expected += payload;
+    }
+  }
+  EXPECT_EQ(DeliverDatagrams(), 140);
+  EXPECT_EQ(first_.payloads, expected);
+}
+
+TEST_F(DatagramSocketTest, ReceiverMayUnregisterALaterOneOfItsBatch) {
+  first_.on_datagram = [this] { socket_->UnregisterReceiver(second_token_); };
+  QueueSegment(first_token_, "a", 1400);
+  QueueSegment(second_token_, "b", 1400);
+  DeliverDatagrams();
+  EXPECT_EQ(first_.payloads, "a");
+  EXPECT_EQ(second_.payloads, "");
+}
+
 // Records the last byte of each segment, with one string for each datagram.
 class RecordingSocket final : public DatagramSocket {
  public:
@@ -89,8 +113,8 @@ class RecordingSocket final : public DatagramSocket {
 
  private:
   uint64_t GenerateToken() override { return 1; }
-  void TransmitDatagrams(std::span<Datagram> datagrams) override {
-    for (const Datagram& datagram : datagrams) {
+  void TransmitDatagrams(std::span<DatagramRun> runs) override {
+    for (const DatagramRun& datagram : runs) {
       std::string& payload = payloads_.emplace_back();
       for (size_t index = kSegmentOverheadBytes; index < datagram.bytes.size();
            index += kSegmentOverheadBytes + 1) {

@@ -9,11 +9,12 @@ using std::chrono::milliseconds;
 using std::chrono::seconds;
 
 // With `is_congested`, one end in each burst asks for the maximum spacing.
-void CheckDeliveryUnderFaults(bool is_congested) {
+void CheckDeliveryUnderFaults(bool is_congested, bool has_segmentation_offload = false) {
   size_t datagram_bytes = 0;
   size_t loss_count = 0;
   for (uint64_t seed = 0; seed < (is_congested ? 1000 : 2000); ++seed) {
     StreamPair pair(seed);
+    pair.has_segmentation_offload = has_segmentation_offload;
     const auto choose = [&](std::array<size_t, 4> values) { return values[pair.DrawBelow(4)]; };
     for (int burst = 0; burst < 30; ++burst) {
       pair.loss_percent = {choose({0, 0, 20, 100}), choose({0, 0, 20, 100})};
@@ -53,6 +54,10 @@ TEST(HybridStreamTest, DeliversInOrderWithinABoundUnderLossDuplicationAndReorder
 
 TEST(HybridStreamTest, DeliversInOrderWithinABoundWhileThePacerHoldsOutput) {
   CheckDeliveryUnderFaults(/*is_congested=*/true);
+}
+
+TEST(HybridStreamTest, DeliversInOrderWithinABoundWithSegmentationOffload) {
+  CheckDeliveryUnderFaults(/*is_congested=*/false, /*has_segmentation_offload=*/true);
 }
 
 TEST(HybridStreamTest, RequestAndReplyTakeOneDatagramEachOnAnIdleConnection) {
@@ -235,6 +240,20 @@ void StartCongestion(StreamPair& pair) {
   pair.ExchangeRequestAndReply();
   pair.RunFor(kMaxSpacing);
   for (StreamPair::End& end : pair.ends) end.datagram_count = 0;
+}
+
+TEST(HybridStreamTest, LongWriteUsesDatagramsOnlyWithSegmentationOffloadAndWithoutCongestion) {
+  for (const bool has_offload : {false, true}) {
+    for (const bool is_congested : {false, true}) {
+      StreamPair pair;
+      pair.has_segmentation_offload = has_offload;
+      is_congested ? StartCongestion(pair) : pair.ValidatePath();
+      pair.Write(0, 10 * kMaxPayloadBytes);
+      pair.RunFor(milliseconds(5));
+      EXPECT_TRUE(pair.IsEverythingDelivered());
+      EXPECT_EQ(pair.ends[0].datagram_count, has_offload && !is_congested ? 10 : 0);
+    }
+  }
 }
 
 TEST(HybridStreamTest, RemoteCongestionCoalescesWritesButDoesNotDelayTheFirst) {

@@ -38,6 +38,7 @@ class StreamPair {
     }
     bool CanReachRemote() const override { return true; }
     size_t GetMaxPayloadBytes() const override { return kMaxPayloadBytes; }
+    bool HasSegmentationOffload() const override { return pair.has_segmentation_offload; }
     void OnLoss() override { ++loss_count; }
     void RecordMissedDatagram(Time time) override { last_miss_time = time; }
     Time GetLastMissTime() const override { return last_miss_time; }
@@ -122,6 +123,7 @@ class StreamPair {
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
   int64_t sharing_stream_count = 4;
   uint64_t probe_features = ProbeHeader().features;
+  bool has_segmentation_offload = false;
   size_t duplicate_percent = 0;
   size_t min_datagram_delay_ms = 1;
   size_t max_datagram_delay_ms = 1;
