@@ -36,6 +36,11 @@ std::string TakeOpenSslError() {
   return reason != nullptr ? reason : "unknown error";
 }
 
+// SSL_get_error needs an empty queue. Clearing one that is empty costs as much as a short record.
+void ClearOpenSslErrors() {
+  if (ERR_peek_error() != 0) ERR_clear_error();
+}
+
 absl::Status MakeTlsFileError(std::string_view description, const std::string& path) {
   return absl::InvalidArgumentError(
       fmt::format("cannot use TLS {} \"{}\": {}", description, path, TakeOpenSslError()));
@@ -263,7 +268,7 @@ class TlsConnection final : public BufferedConnection,
     if (!IsEstablished() || byte_count == 0) return;
     const bool is_urgent = std::exchange(non_urgent_bytes_, 0) != output().size();
     const size_t previous_bytes = transport_->GetUnsentBytes();
-    ERR_clear_error();
+    ClearOpenSslErrors();
     if (SSL_write_ex(session_.get(), output().data(), byte_count, &byte_count) != 1) {
       return FailWithTlsError();
     }
@@ -291,15 +296,17 @@ class TlsConnection final : public BufferedConnection,
     ByteBuffer plaintext;
     flush_queue.LendStorage(plaintext);
     plaintext.Reserve(input.size() + SSL3_RT_MAX_PLAIN_LENGTH);
-    ERR_clear_error();
+    ClearOpenSslErrors();
     int result = 0;
-    while ((result = SSL_read(session_.get(), plaintext.Reserve(SSL3_RT_MAX_PLAIN_LENGTH),
-                              SSL3_RT_MAX_PLAIN_LENGTH)) > 0) {
-      plaintext.Commit(static_cast<size_t>(result));
-    }
+    // OpenSSL does not read ahead, and each call has room for a whole record.
+    do {
+      result = SSL_read(session_.get(), plaintext.Reserve(SSL3_RT_MAX_PLAIN_LENGTH),
+                        SSL3_RT_MAX_PLAIN_LENGTH);
+      plaintext.Commit(static_cast<size_t>(std::max(result, 0)));
+    } while (result > 0 && !ciphertext_.empty());
     ciphertext_ = {};
     EndAdmission();
-    const int error = SSL_get_error(session_.get(), result);
+    const int error = result > 0 ? SSL_ERROR_WANT_READ : SSL_get_error(session_.get(), result);
     if (error == SSL_ERROR_ZERO_RETURN && IsEstablished()) {
       EndInput();
     } else if (error != SSL_ERROR_WANT_READ) {
