@@ -3,6 +3,8 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <span>
+#include <thread>
 
 #include "absl/time/time.h"
 
@@ -20,21 +22,35 @@ int Poller::Watch(int descriptor, Watcher& watcher, Interest interest) {
   return SetInterest(descriptor, interest);
 }
 
+void Poller::WatchBusyDescriptor(int descriptor, Watcher& watcher) {
+  Watch(descriptor, watcher, {});
+  entries_[descriptor].interest.readable = true;
+  polled_.insert(polled_.end() - 1, {.fd = descriptor, .events = POLLIN});
+}
+
 void Poller::Unwatch(int descriptor) {
   if (static_cast<size_t>(descriptor) >= entries_.size()) return;
+  if (std::erase_if(polled_, [&](const pollfd& entry) { return entry.fd == descriptor; }) > 0) {
+    entries_[descriptor].interest = {};
+  }
   SetInterest(descriptor, {});
   ++entries_[descriptor].generation;
 }
 
 void Poller::WaitForEvents(Duration timeout) {
+  PollDescriptors(timeout);
   // Room for every descriptor lets one iteration pass all ready input before any timer runs.
   events_.resize(entries_.size() + 1);
-  int result = WaitOnce(timeout);
-  while (result < 0) {
-    PAIRKV_CHECK(errno == EINTR, "epoll_wait: errno={}", errno);
-    result = WaitOnce(Duration::zero());
+  ready_count_ = 0;
+  if (polled_.back().revents != 0) {
+    const int result =
+        epoll_wait(epoll_.get(), events_.data(), static_cast<int>(events_.size()), 0);
+    PAIRKV_CHECK(result >= 0 || errno == EINTR, "epoll_wait: errno={}", errno);
+    ready_count_ = static_cast<size_t>(std::max(result, 0));
   }
-  ready_count_ = static_cast<size_t>(result);
+  for (const pollfd& entry : std::span(polled_).first(polled_.size() - 1)) {
+    if (entry.revents != 0) events_[ready_count_++] = {EPOLLIN, {.u64 = GetToken(entry.fd)}};
+  }
 }
 
 void Poller::DispatchEvents() {
@@ -77,16 +93,17 @@ int Poller::SetInterest(int descriptor, Interest interest) {
   return 0;
 }
 
-int Poller::WaitOnce(Duration timeout) {
-  const auto capacity = static_cast<int>(events_.size());
-  if (has_epoll_pwait2_) {
-    const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-    const int result = epoll_pwait2(epoll_.get(), events_.data(), capacity, &limit, nullptr);
-    if (result >= 0 || errno == EINTR) return result;
-    has_epoll_pwait2_ = false;  // Linux before 5.11, or a seccomp filter.
+void Poller::PollDescriptors(Duration timeout) {
+  timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
+  while (ppoll(polled_.data(), polled_.size(), &limit, nullptr) < 0) {
+    if (errno != EINTR) {
+      // RLIMIT_NOFILE has been lowered below their count, so each descriptor must be tried.
+      std::this_thread::sleep_for(std::min<Duration>(timeout, std::chrono::milliseconds(1)));
+      for (pollfd& entry : polled_) entry.revents = POLLIN;
+      return;
+    }
+    limit = {};
   }
-  const auto timeout_ms = std::chrono::ceil<std::chrono::milliseconds>(timeout).count();
-  return epoll_wait(epoll_.get(), events_.data(), capacity, static_cast<int>(timeout_ms));
 }
 
 void Poller::ReceiveInput(int descriptor) {

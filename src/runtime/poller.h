@@ -1,7 +1,8 @@
-// Waits for descriptors with epoll, and reads the ready stream sockets.
+// Waits for descriptors with ppoll and epoll, and reads the ready stream sockets.
 #ifndef PAIRKV_RUNTIME_POLLER_H_
 #define PAIRKV_RUNTIME_POLLER_H_
 
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/types.h>
 
@@ -38,10 +39,14 @@ class Poller {
   };
 
   static absl::StatusOr<std::unique_ptr<Poller>> Create();
-  explicit Poller(FileDescriptor epoll) : epoll_(std::move(epoll)) {}
+  explicit Poller(FileDescriptor epoll)
+      : epoll_(std::move(epoll)), polled_{{.fd = epoll_.get(), .events = POLLIN}} {}
 
   // Starts watching `descriptor` or changes the interest. Returns 0 or an error number.
   int Watch(int descriptor, Watcher& watcher, Interest interest);
+  // As Watch with `readable`, for one of a few descriptors with much traffic. It stays out of the
+  // epoll set, whose callback the kernel would run for each packet, also while the loop is awake.
+  void WatchBusyDescriptor(int descriptor, Watcher& watcher);
   // Must precede closing `descriptor`. No call to its watcher follows.
   void Unwatch(int descriptor);
 
@@ -63,15 +68,15 @@ class Poller {
 
   uint64_t GetToken(int descriptor) const;
   int SetInterest(int descriptor, Interest interest);
-  // Returns the result of epoll_wait.
-  int WaitOnce(Duration timeout);
+  // Sets each `revents` of polled_.
+  void PollDescriptors(Duration timeout);
   void ReceiveInput(int descriptor);
 
   FileDescriptor epoll_;
+  std::vector<pollfd> polled_;  // The busy descriptors, and last `epoll_`.
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<epoll_event> events_;
   size_t ready_count_ = 0;
-  bool has_epoll_pwait2_ = true;
   std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
 };
 
@@ -86,6 +91,8 @@ class ReadWatcher : public Poller::Watcher {
 
   // Returns 0 or an error number.
   int SetEnabled(bool enabled) { return poller_.Watch(descriptor_, *this, {.readable = enabled}); }
+  // Instead of SetEnabled.
+  void EnableAsBusy() { poller_.WatchBusyDescriptor(descriptor_, *this); }
 
  private:
   void OnReady() override { on_readable_(); }

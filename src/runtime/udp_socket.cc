@@ -41,10 +41,8 @@ class UdpSocket final : public DatagramSocket {
     has_segmentation_offload_ =
         setsockopt(socket_.get(), SOL_UDP, UDP_SEGMENT, &zero, sizeof(zero)) == 0;
     for (size_t index = 0; index < kBatchSize; ++index) ResetReceiveMessage(index);
+    watcher_.EnableAsBusy();
   }
-
-  // Returns 0 or an error number.
-  int StartReceiving() { return watcher_.SetEnabled(true); }
 
   bool HasSegmentationOffload() const override { return has_segmentation_offload_; }
 
@@ -109,8 +107,9 @@ class UdpSocket final : public DatagramSocket {
   }
 
   void ResetReceiveMessage(size_t index) {
-    receive_batch_.SetMessage(
-        index, {&receive_buffers_[index * kReceiveBufferBytes], kReceiveBufferBytes}, /*has_size=*/true);
+    receive_batch_.SetMessage(index,
+                              {&receive_buffers_[index * kReceiveBufferBytes], kReceiveBufferBytes},
+                              /*has_size=*/true);
   }
 
   void ReceiveDatagrams() {
@@ -159,8 +158,7 @@ std::unique_ptr<DatagramSocket> OpenUdpSocket(Poller& poller, Counters& counters
   // Unfragmented IPv4 packets need no ID, whose counter all CPUs share.
   SetSocketOption(descriptor, IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   SetSocketOption(descriptor, SOL_UDP, UDP_GRO, 1);
-  auto result = std::make_unique<UdpSocket>(poller, counters, std::move(descriptor), address);
-  return result->StartReceiving() == 0 ? std::move(result) : nullptr;
+  return std::make_unique<UdpSocket>(poller, counters, std::move(descriptor), address);
 }
 
 }  // namespace pairkv
