@@ -99,9 +99,10 @@ class Encoder {
  public:
   explicit Encoder(ByteBuffer& output) : output_(output) {}
 
-  // One reservation for all values keeps the write position in a register.
+  // One reservation for all values, and inlining all of them, keep the write position in a
+  // register. See journal/instruction-count.md.
   template <typename... Values>
-  void Write(const Values&... values) {
+  [[gnu::flatten]] void Write(const Values&... values) {
     char* const start = output_.Reserve(GetMaxBytes(values...));
     output_.Commit(static_cast<size_t>(WriteValues(start, values...) - start));
   }
@@ -155,7 +156,9 @@ class Encoder {
       VisitEncodedFields(value,
                          [&](const auto&... fields) { output = WriteValues(output, fields...); });
       if constexpr (HasTrailingBytes<T>) {
-        output = std::ranges::copy(value.GetTrailingBytes(), output).out;
+        // Not std::ranges::copy, which GCC 12 compiles to a loop over single bytes.
+        const std::string_view bytes = value.GetTrailingBytes();
+        output = std::copy(bytes.begin(), bytes.end(), output);
       }
       return output;
     } else if constexpr (kIsOptional<T>) {
@@ -181,9 +184,12 @@ class Decoder {
   explicit Decoder(std::string_view input)
       : next_(input.data()), end_(input.data() + input.size()) {}
 
+  // A local copy that no call sees stays in registers. See journal/instruction-count.md.
   template <typename... Values>
-  bool Read(Values&... values) {
-    (ReadValue(values), ...);
+  [[gnu::flatten]] bool Read(Values&... values) {
+    Decoder local = *this;
+    (local.ReadValue(values), ...);
+    *this = local;
     return ok_;
   }
 
@@ -192,6 +198,15 @@ class Decoder {
   std::string_view remaining() const { return {next_, static_cast<size_t>(end_ - next_)}; }
 
  private:
+  struct Varint {
+    uint64_t value = 0;
+    const char* end = nullptr;  // Null if the varint is malformed.
+  };
+
+  // The input is empty, or its first byte is not the varint's last.
+  [[gnu::pure]] static Varint ParseLongVarint(const char* next, const char* end);
+  [[gnu::noinline]] static void AssignString(auto& string, std::string_view bytes) { string = bytes; }
+
   uint64_t Fail() {
     ok_ = false;
     next_ = end_;
@@ -204,13 +219,9 @@ class Decoder {
       const uint64_t value = static_cast<uint8_t>(*next_++);
       return max_value >= 0x7F || value <= max_value ? value : Fail();
     }
-    uint64_t value = 0;
-    for (unsigned shift = 0; shift < 64 && next_ != end_; shift += 7) {
-      const auto byte = static_cast<uint8_t>(*next_++);
-      value |= uint64_t{byte & 0x7FU} << shift;
-      if (byte < 0x80) return value <= max_value ? value : Fail();
-    }
-    return Fail();
+    const Varint varint = ParseLongVarint(next_, end_);
+    next_ = varint.end;
+    return varint.end != nullptr && varint.value <= max_value ? varint.value : Fail();
   }
 
   size_t ReadLength(size_t max_length) {
@@ -229,10 +240,14 @@ class Decoder {
       value = static_cast<T>((zigzag >> 1U) ^ (0 - (zigzag & 1U)));
     } else if constexpr (std::convertible_to<T, std::string_view>) {
       const size_t length = ReadLength(std::numeric_limits<size_t>::max());
-      value = std::string_view(next_, length);
+      if constexpr (std::same_as<T, std::string_view>) {
+        value = {next_, length};
+      } else {
+        AssignString(value, {next_, length});
+      }
       next_ += length;
     } else if constexpr (HasFields<T>) {
-      VisitFields(value, [this](auto&... fields) { this->Read(fields...); });
+      VisitFields(value, [this](auto&... fields) { (this->ReadValue(fields), ...); });
       if constexpr (HasTrailingFields<T>) {
         std::apply(
             [this](auto&... fields) {
@@ -249,10 +264,20 @@ class Decoder {
       if (ReadVarint(1) == 1) ReadValue(value.emplace());
     } else {
       const size_t element_count = ReadLength(kMaxElementCount);
-      value.clear();
-      value.reserve(element_count);
-      for (size_t index = 0; index < element_count; ++index) ReadValue(value.emplace_back());
+      if (element_count == 0 && value.empty()) return;
+      const char* const elements_end = ParseElements(remaining(), element_count, value);
+      elements_end != nullptr ? void(next_ = elements_end) : void(Fail());
     }
+  }
+
+  // Returns the end of the elements, or null if they are malformed.
+  [[gnu::noinline]] static const char* ParseElements(std::string_view input, size_t element_count,
+                                                     auto& elements) {
+    Decoder decoder(input);
+    elements.clear();
+    elements.reserve(element_count);
+    for (; element_count > 0; --element_count) decoder.Read(elements.emplace_back());
+    return decoder.ok_ ? decoder.next_ : nullptr;
   }
 
   const char* next_;

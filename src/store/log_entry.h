@@ -120,16 +120,20 @@ struct AttemptId {
   uint64_t PackSequence() const {
     static constexpr auto kBits = ListPackedBits();
     uint64_t packed = sequence;
+#pragma GCC unroll 8
     for (const auto& [member, bit] : kBits) packed |= uint64_t{this->*member} << bit;
     return packed;
   }
   void UnpackSequence(uint64_t packed) {
     static constexpr auto kBits = ListPackedBits();
-    sequence = packed;
+    const uint64_t flags = is_one_round() ? 0 : packed;
+    uint64_t mask = 0;
+#pragma GCC unroll 8
     for (const auto& [member, bit] : kBits) {
-      this->*member = !is_one_round() && (packed >> bit & 1U) != 0;
-      sequence &= ~(uint64_t{this->*member} << bit);
+      this->*member = (flags >> bit & 1U) != 0;
+      mask |= uint64_t{1} << bit;
     }
+    sequence = packed & ~(flags & mask);
   }
 
   bool is_one_round() const { return epoch == 0; }
@@ -137,9 +141,13 @@ struct AttemptId {
   bool operator==(const AttemptId&) const = default;
   // Images list attempts in this order, so it is part of the format.
   std::strong_ordering operator<=>(const AttemptId& other) const {
-    if (const auto order = TieFields() <=> other.TieFields(); order != 0) return order;
-    return std::pair(PackSequence(), client_id) <=>
-           std::pair(other.PackSequence(), other.client_id);
+    if (home != other.home) return home <=> other.home;
+    if (epoch != other.epoch) return epoch <=> other.epoch;
+    if (is_one_round() && sequence != other.sequence) return sequence <=> other.sequence;
+    if (!is_one_round() && PackSequence() != other.PackSequence()) {
+      return PackSequence() <=> other.PackSequence();
+    }
+    return client_id <=> other.client_id;
   }
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const AttemptId& id) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+#include <string>
 #include <vector>
 
 namespace pairkv {
@@ -31,6 +33,41 @@ TEST(CodecTest, LongestEncodingsStayWithinTheReservation) {
   ASSERT_TRUE(Decode(buffer.view(), decoded));
   ASSERT_EQ(decoded.size(), values.size());
   EXPECT_TRUE(decoded.back().TieFields() == values.back().TieFields());
+}
+
+// The decoder reads a whole word if that much input remains.
+TEST(CodecTest, DecodesVarintsOfEveryLengthBeforeAnyRemainder) {
+  std::mt19937_64 random(1);
+  for (unsigned shift = 0; shift < 64; ++shift) {
+    for (size_t remainder_bytes = 0; remainder_bytes <= 8; ++remainder_bytes) {
+      const uint64_t expected = (random() | uint64_t{1} << 63U) >> shift;
+      const std::string remainder(remainder_bytes, static_cast<char>(random()));
+      const std::string input = EncodeToString(expected) + remainder;
+      Decoder decoder(input);
+      uint64_t value = 0;
+      ASSERT_TRUE(decoder.Read(value));
+      EXPECT_EQ(value, expected);
+      EXPECT_EQ(decoder.remaining(), remainder);
+    }
+  }
+}
+
+TEST(CodecTest, RejectsUnterminatedAndOverlongVarints) {
+  uint64_t value = 0;
+  for (size_t byte_count = 0; byte_count <= 2 * kMaxVarintBytes; ++byte_count) {
+    const std::string input(byte_count, '\x80');
+    EXPECT_FALSE(Decode(input, value)) << byte_count;
+    EXPECT_EQ(Decode(input + '\x01', value), byte_count < kMaxVarintBytes) << byte_count;
+  }
+}
+
+TEST(CodecTest, MalformedElementFailsTheLaterReads) {
+  const std::string input = EncodeToString(std::vector<uint32_t>{1, 256, 2}, 3U);
+  Decoder decoder(input);
+  std::vector<uint8_t> elements;
+  uint32_t number = 0;
+  EXPECT_FALSE(decoder.Read(elements));
+  EXPECT_FALSE(decoder.Read(number));
 }
 
 TEST(CodecTest, RejectsNumberBeyondItsType) {
