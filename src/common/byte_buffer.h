@@ -3,6 +3,7 @@
 #define PAIRKV_COMMON_BYTE_BUFFER_H_
 
 #include <algorithm>
+#include <array>
 #include <cstddef>
 #include <cstring>
 #include <memory>
@@ -57,6 +58,10 @@ class ByteBuffer {
     PrefetchString({end_, std::min(byte_count, GetSpaceBytes())});
   }
 
+  // For a buffer whose storage has left the cache since its last use. A store that misses holds up
+  // all later ones.
+  void PrefetchNextAppend() const { PrefetchObject(reinterpret_cast<const NextBytes*>(end_)); }
+
   void Append(std::string_view bytes) {
     if (bytes.empty()) return;
     std::memcpy(Reserve(bytes.size()), bytes.data(), bytes.size());
@@ -92,6 +97,8 @@ class ByteBuffer {
   }
 
  private:
+  using NextBytes = std::array<char, 6 * kCacheLineBytes>;
+
   void Grow(size_t byte_count);
 
   std::unique_ptr<char[]> storage_;

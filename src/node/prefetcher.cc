@@ -1,6 +1,8 @@
 #include "node/prefetcher.h"
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "common/prefetch.h"
 #include "protocol/batched_read.h"
@@ -14,8 +16,6 @@ namespace {
 // Beyond these, the first lines would leave the cache before they are used.
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
-// The part of a Bucket that the confirmation of its epoch reads.
-constexpr size_t kEpochBytes = kCacheLineBytes;
 
 // Most buckets have at most one node in each tree, and only the first is known without a miss.
 void PrefetchFirstNode(const auto& tree) {
@@ -29,29 +29,37 @@ void PrefetchFirstNode(const auto& tree) {
 
 void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
   Decoder decoder(payload);
-  if (Request request; type == MessageType::kRequest && decoder.Read(request)) {
-    AddRequest(request);
-  } else if (Batch batch; type == MessageType::kBatch && decoder.Read(batch)) {
-    AddBatchItems(batch.items);
-  } else if (Prepare prepare; type == MessageType::kPrepare && decoder.Read(prepare)) {
-    AddOperations(prepare.bucket, prepare.operations);
-  } else if (Vote vote; type == MessageType::kVote && decoder.Read(vote)) {
-    AddVote(vote.attempt);
-  } else if (Decision decision; type == MessageType::kDecision && decoder.Read(decision)) {
-    AddPreparedWrite(decision.bucket, decision.attempt);
-    if (decision.attempt.is_one_round()) outcome_buckets_.push_back(decision.bucket);
-  } else if (DecisionAck ack; type == MessageType::kDecisionAck && decoder.Read(ack)) {
-    AddBucket(ack.attempt.home);
-    outcome_buckets_.push_back(ack.attempt.home);
+  switch (type) {
+    case MessageType::kRequest:
+      if (Request request; decoder.Read(request)) AddRequest(request);
+      break;
+    case MessageType::kBatch:
+      if (Batch batch; decoder.Read(batch)) AddBatchItems(batch.items);
+      break;
+    case MessageType::kPrepare:
+      if (Prepare prepare; decoder.Read(prepare)) AddOperations(prepare.bucket, prepare.operations, /*is_one_bucket=*/true);
+      break;
+    case MessageType::kVote:
+      if (AttemptId attempt; decoder.Read(attempt)) AddVote(attempt);
+      break;
+    case MessageType::kDecision:
+      if (Decision decision; decoder.Read(decision)) AddDecision(decision);
+      break;
+    case MessageType::kDecisionAck:
+      if (DecisionAck ack; decoder.Read(ack)) AddDecisionAck(ack);
+      break;
+    default:
+      break;
   }
 }
 
 // Each paragraph is one step. It reads what the paragraph before it has requested.
 void Prefetcher::Finish() {
+  if (bucket_lookups_.empty()) return;
   PrefetchBuckets();
   PrefetchHomeOperations();
 
-  PrefetchPendingTransactions();
+  PrefetchBucketParts();
   PrefetchSlots();
 
   PrefetchRecords();
@@ -59,6 +67,7 @@ void Prefetcher::Finish() {
   PrefetchPreparedEntries();
 
   PrefetchValues();
+  if (key_lookups_.empty()) return;
   PrefetchSlots();
 
   PrefetchRecords();
@@ -73,29 +82,44 @@ void Prefetcher::AddRequest(const Request& request) {
     return AddPreparedWrite(request.bucket, {finish.home, 0, finish.sequence});
   }
   if (PrepareHeader header; request.kind == RequestKind::kPrepare) decoder.Read(header);
-  AddOperations(request.bucket, decoder.remaining());
+  AddOperations(request.bucket, decoder.remaining(), request.kind == RequestKind::kPrepare);
+}
+
+// The client of a one-round commit has normally resolved its prepared writes.
+void Prefetcher::AddDecision(const Decision& decision) {
+  if (!decision.attempt.is_one_round()) return AddPreparedWrite(decision.bucket, decision.attempt);
+  AddBucket(decision.bucket, kOutcomes);
+}
+
+void Prefetcher::AddDecisionAck(const DecisionAck& ack) {
+  AddBucket(ack.attempt.home, kOutcomes);
+  transactions_.announcer().PrefetchAnnouncement(ack.attempt);
+  if (ack.bucket < map_.bucket_count()) PrefetchObject(&map_.GetRoute(ack.bucket).primary);
 }
 
 void Prefetcher::AddPreparedWrite(BucketId bucket, const AttemptId& attempt) {
-  AddBucket(bucket);
+  AddBucket(bucket, kLocks | kPreparedWrites);
   prepared_lookups_.push_back({bucket, attempt});
 }
 
-void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
-  AddBucket(bucket);
+void Prefetcher::AddOperations(BucketId bucket, std::string_view operations, bool is_one_bucket) {
   Decoder decoder(operations);
   size_t count = 0;
   decoder.Read(count);
   const size_t previous_key_count = key_lookups_.size();
   bool has_participants = false;
+  unsigned parts = kLocks;
+  std::optional<std::string_view> previous_key;
   OperationView operation;
   for (size_t index = 0; index < std::min(count, kMaxItemCount) && decoder.Read(operation);
        ++index) {
+    if (IsWrite(operation.code)) parts |= kResultLog;
+    if (std::exchange(previous_key, operation.key) == operation.key) continue;
     const BucketId key_bucket =
-        count == 1 ? bucket : ComputeBucket(operation.key, map_.bucket_count());
+        count == 1 || is_one_bucket ? bucket : ComputeBucket(operation.key, map_.bucket_count());
     if (key_bucket == bucket) {
       transactions_.write_rate_tracker().Prefetch(operation.key);
-      AddKey(bucket, operation.key, IsWrite(operation.code));
+      AddKey(bucket, operation.key);
     } else {
       has_participants = true;
       map_.PrefetchPrimaryNode(key_bucket);
@@ -103,21 +127,22 @@ void Prefetcher::AddOperations(BucketId bucket, std::string_view operations) {
   }
   // The home reads its keys only after the votes.
   if (has_participants) key_lookups_.resize(previous_key_count);
+  AddBucket(bucket, parts);
 }
 
 void Prefetcher::AddBatchedReads(std::string_view items) {
   Decoder decoder(items);
   BatchedReadItem item;
   for (size_t index = 0; index < kMaxItemCount && !decoder.empty() && decoder.Read(item); ++index) {
-    item.operations.empty() ? AddBucket(item.bucket, kEpochBytes)
-                            : AddOperations(item.bucket, item.operations);
+    item.operations.empty() ? AddBucket(item.bucket, kOnlyEpochs)
+                            : AddOperations(item.bucket, item.operations, /*is_one_bucket=*/true);
   }
 }
 
 void Prefetcher::AddVote(const AttemptId& id) {
   if (const Attempt* attempt = transactions_.coordinator().FindAttempt(id)) {
     PrefetchObject(attempt->transaction.get());
-    AddBucket(id.home);
+    AddBucket(id.home, kLocks | kResultLog);
     voting_transactions_.push_back(attempt->transaction.get());
   }
 }
@@ -129,13 +154,12 @@ void Prefetcher::AddBatchItems(std::string_view items) {
     if (item.type == BatchItemType::kEntry) {
       AddEntry(item.bucket, item.bytes);
     } else {
-      AddBucket(item.bucket, kEpochBytes);
+      AddBucket(item.bucket, kOnlyEpochs);
     }
   }
 }
 
 void Prefetcher::AddEntry(BucketId bucket, std::string_view entry) {
-  AddBucket(bucket);
   Decoder decoder(entry);
   EntryType type{};
   decoder.Read(type);
@@ -143,31 +167,33 @@ void Prefetcher::AddEntry(BucketId bucket, std::string_view entry) {
     Decoder mutation_decoder(mutations);
     for (Mutation mutation; key_lookups_.size() < kMaxKeyCount && !mutation_decoder.empty() &&
                             mutation_decoder.Read(mutation);) {
-      AddKey(bucket, mutation.key, /*is_write=*/true);
+      AddKey(bucket, mutation.key);
     }
+    AddBucket(bucket, kResultLog);
+  } else if (type == EntryType::kPrepare) {
+    AddBucket(bucket, kLocks | kPreparedWrites | kResultLog);
   } else if (AttemptId attempt; type == EntryType::kResolve && decoder.Read(attempt)) {
-    prepared_lookups_.push_back({bucket, attempt});
-  } else if (type == EntryType::kForget) {
-    outcome_buckets_.push_back(bucket);
+    AddPreparedWrite(bucket, attempt);
+  } else {
+    AddBucket(bucket, kOutcomes);
   }
 }
 
-void Prefetcher::AddBucket(BucketId bucket, size_t byte_count) {
+void Prefetcher::AddBucket(BucketId bucket, unsigned parts) {
   buckets_.PrefetchPointer(bucket);
-  bucket_lookups_.push_back({bucket, static_cast<uint32_t>(byte_count)});
+  bucket_lookups_.push_back({bucket, parts});
 }
 
-void Prefetcher::AddKey(BucketId bucket, std::string_view key, bool is_write) {
-  if (key_lookups_.size() < kMaxKeyCount) key_lookups_.push_back({bucket, is_write, key});
+void Prefetcher::AddKey(BucketId bucket, std::string_view key) {
+  if (key_lookups_.size() < kMaxKeyCount) key_lookups_.push_back({bucket, key});
 }
 
-void Prefetcher::PrefetchBuckets() {
+void Prefetcher::PrefetchBuckets() const {
   for (const BucketLookup& lookup : bucket_lookups_) {
     if (const Bucket* bucket = buckets_.Find(lookup.bucket)) {
-      PrefetchBytes(bucket, lookup.byte_count);
+      lookup.parts == kOnlyEpochs ? PrefetchObject(&bucket->backup_epoch) : PrefetchObject(bucket);
     }
   }
-  bucket_lookups_.clear();
 }
 
 void Prefetcher::PrefetchHomeOperations() {
@@ -178,23 +204,23 @@ void Prefetcher::PrefetchHomeOperations() {
           transaction->operations()[transaction->GetRequestIndex(home, index)];
       PrefetchString(operation.key);
       PrefetchString(operation.value);
-      AddKey(home.bucket, operation.key, IsWrite(operation.code));
+      AddKey(home.bucket, operation.key);
     }
   }
   voting_transactions_.clear();
 }
 
-void Prefetcher::PrefetchPendingTransactions() {
-  for (const AttemptLookup& lookup : prepared_lookups_) {
-    if (const Bucket* bucket = buckets_.Find(lookup.bucket)) {
-      PrefetchFirstNode(bucket->state.prepared_writes());
-      PrefetchFirstNode(bucket->state.locks());
-    }
+void Prefetcher::PrefetchBucketParts() {
+  for (const auto [id, parts] : bucket_lookups_) {
+    const Bucket* bucket = parts != kOnlyEpochs ? buckets_.Find(id) : nullptr;
+    if (bucket == nullptr) continue;
+    const BucketState& state = bucket->state;
+    if ((parts & kLocks) != 0) PrefetchFirstNode(state.locks());
+    if ((parts & kPreparedWrites) != 0) PrefetchFirstNode(state.prepared_writes());
+    if ((parts & (kPreparedWrites | kOutcomes)) != 0) PrefetchFirstNode(state.outcomes());
+    if ((parts & kResultLog) != 0) state.results().PrefetchEnd();
   }
-  for (const BucketId id : outcome_buckets_) {
-    if (const Bucket* bucket = buckets_.Find(id)) PrefetchFirstNode(bucket->state.outcomes());
-  }
-  outcome_buckets_.clear();
+  bucket_lookups_.clear();
 }
 
 void Prefetcher::PrefetchPreparedEntries() {
@@ -207,7 +233,7 @@ void Prefetcher::PrefetchPreparedEntries() {
     const PreparedWrite* prepared = &iterator->second;
     if (prepared->entry.keys.empty()) continue;
     PrefetchString(prepared->encoded_entry);
-    AddKey(lookup.bucket, prepared->entry.keys.front(), /*is_write=*/false);
+    AddKey(lookup.bucket, prepared->entry.keys.front());
   }
   prepared_lookups_.clear();
 }
@@ -219,8 +245,6 @@ void Prefetcher::PrefetchSlots() {
     lookup.records = &bucket->state.table().records();
     lookup.hash = lookup.records->HashKey(lookup.key);
     lookup.records->PrefetchSlot(lookup.hash);
-    PrefetchFirstNode(bucket->state.locks());
-    if (lookup.is_write) bucket->state.results().PrefetchEnd();
   }
 }
 

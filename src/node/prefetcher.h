@@ -26,13 +26,20 @@ class Prefetcher final : public FramePreviewer {
   void Finish() override;
 
  private:
+  // What a frame reads outside of the Bucket object.
+  enum BucketPart : unsigned {
+    kOnlyEpochs = 0,  // Nothing, and of the object only its first cache line.
+    kLocks = 1,
+    kPreparedWrites = 2,
+    kOutcomes = 4,
+    kResultLog = 8,
+  };
   struct BucketLookup {
     BucketId bucket = 0;
-    uint32_t byte_count = 0;  // From the start of the Bucket.
+    unsigned parts = 0;  // A set of BucketPart bits.
   };
   struct KeyLookup {
     BucketId bucket = 0;
-    bool is_write = false;
     std::string_view key;
     const RecordSet* records = nullptr;
     uint64_t hash = 0;
@@ -44,19 +51,21 @@ class Prefetcher final : public FramePreviewer {
 
   // The first step.
   void AddRequest(const Request& request);
+  void AddDecision(const Decision& decision);
+  void AddDecisionAck(const DecisionAck& ack);
   void AddPreparedWrite(BucketId bucket, const AttemptId& attempt);
-  void AddOperations(BucketId bucket, std::string_view operations);
+  void AddOperations(BucketId bucket, std::string_view operations, bool is_one_bucket);
   void AddBatchedReads(std::string_view items);
   void AddVote(const AttemptId& id);
   void AddBatchItems(std::string_view items);
   void AddEntry(BucketId bucket, std::string_view entry);
-  void AddBucket(BucketId bucket, size_t byte_count = sizeof(Bucket));
-  void AddKey(BucketId bucket, std::string_view key, bool is_write);
+  void AddBucket(BucketId bucket, unsigned parts);
+  void AddKey(BucketId bucket, std::string_view key);
 
   // The later steps, in order.
-  void PrefetchBuckets();
+  void PrefetchBuckets() const;
   void PrefetchHomeOperations();
-  void PrefetchPendingTransactions();
+  void PrefetchBucketParts();
   void PrefetchPreparedEntries();
   void PrefetchSlots();
   void PrefetchRecords();
@@ -70,7 +79,6 @@ class Prefetcher final : public FramePreviewer {
   std::vector<const Record*> records_;
   std::vector<const SplitTransaction*> voting_transactions_;
   std::vector<AttemptLookup> prepared_lookups_;
-  std::vector<BucketId> outcome_buckets_;
 };
 
 }  // namespace pairkv

@@ -77,6 +77,7 @@ class CommitWaiters {
     records_.AppendObject(Header{bucket, sizeof(done) + payload.size(), &CallBody<Done>, is_large});
     records_.AppendObject(done);
     records_.Append(payload);
+    records_.PrefetchNextAppend();
   }
   void Add(const Waiter& waiter) {
     records_.AppendObject(waiter.header_);

@@ -27,6 +27,8 @@ EntryWindow::Offset EntryWindow::AddRecord(Offset previous_offset, const BatchIt
   block.records_.AppendObject(
       Header{previous_offset, block.items_.size(), item.bytes.size(), undo_suffix.size()});
   block.records_.Append(undo_suffix);
+  block.items_.PrefetchNextAppend();
+  block.records_.PrefetchNextAppend();
   UpdateCharge();
   return offset;
 }

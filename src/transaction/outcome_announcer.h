@@ -25,6 +25,7 @@ class OutcomeAnnouncer {
   // `home` has lazily appended the commit entry of the one-round `attempt`.
   void AnnounceWhenCommitted(Bucket& home, const AttemptId& attempt);
   bool IsAnnounced(const AttemptId& attempt) const { return unacknowledged_.contains(attempt); }
+  void PrefetchAnnouncement(const AttemptId& attempt) const { unacknowledged_.prefetch(attempt); }
   // Repeats the decisions that some participant has not acknowledged for a while, and asks the
   // homes whether the overdue decisions of a participant are still needed.
   void RepeatOverdueDecisions(Bucket& bucket);

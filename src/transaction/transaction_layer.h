@@ -34,6 +34,7 @@ class TransactionLayer {
   }
   void OnDurable() { partial_voter_.OnDurable(); }
 
+  const OutcomeAnnouncer& announcer() const { return announcer_; }
   const Coordinator& coordinator() const { return coordinator_; }
   WriteRateTracker& write_rate_tracker() { return context_.evaluator.write_rate_tracker(); }
   const WriteRateTracker& write_rate_tracker() const {
