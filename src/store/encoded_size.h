@@ -8,7 +8,8 @@
 
 namespace pairkv {
 
-constexpr size_t GetVarintBytes(uint64_t value) { return (std::bit_width(value | 1U) + 6) / 7; }
+// For up to 64 bits, 9/64 is as good as 1/7.
+constexpr size_t GetVarintBytes(uint64_t value) { return std::bit_width(value | 1U) * 9 / 64 + 1; }
 constexpr size_t GetStringBytes(size_t length) { return GetVarintBytes(length) + length; }
 
 }  // namespace pairkv

@@ -12,10 +12,6 @@
 namespace pairkv {
 namespace {
 
-constexpr unsigned kIsHash = 1;
-constexpr unsigned kHasExpiry = 2;
-constexpr unsigned kIsPointer = 4;
-
 // A larger payload keeps its position when its version or its expiry time changes.
 constexpr size_t kMaxMovedPayloadBytes = 4096;
 
@@ -26,8 +22,16 @@ char* WritePaddedVarint(char* output, uint64_t value) {
   return WriteVarint(output, value);
 }
 
+char* CopyBytes(std::string_view bytes, char* output) {
+  return std::copy(bytes.begin(), bytes.end(), output);
+}
+
+size_t GetBlockBytes(size_t byte_count) { return GetSizeClass(byte_count).block_bytes; }
+
+}  // namespace
+
 // The bytes between the key and the payload.
-class Header {
+class Record::Header {
  public:
   Header(const RecordView& view, size_t payload_bytes) {
     const bool is_padded = payload_bytes > kMaxMovedPayloadBytes;
@@ -50,26 +54,13 @@ class Header {
   size_t size_;
 };
 
-char* CopyBytes(std::string_view bytes, char* output) {
-  return std::copy(bytes.begin(), bytes.end(), output);
-}
-
-size_t GetBlockBytes(size_t byte_count) { return GetSizeClass(byte_count).block_bytes; }
-
-}  // namespace
-
-size_t RecordView::GetValueBytes() const {
-  if (!is_packed_hash()) return hash != nullptr ? hash->byte_count() : value.size();
+size_t RecordView::GetHashBytes() const {
+  if (hash != nullptr) return hash->byte_count();
   size_t byte_count = 0;
   ForEachField([&](std::string_view field, std::string_view field_value) {
     byte_count += HashValue::ComputeFieldBytes(field, field_value);
   });
   return byte_count;
-}
-
-size_t RecordView::GetFieldCount() const {
-  if (is_packed_hash()) return PackedHash(value).CountFields();
-  return hash != nullptr ? hash->fields().size() : 0;
 }
 
 std::optional<std::string_view> RecordView::FindField(std::string_view field) const {
@@ -95,41 +86,11 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
           ? std::string_view(reinterpret_cast<const char*>(&view.hash), sizeof(void*))
           : view.value;
   const Header header(view, payload.size() + suffix.size());
-  std::array<char, kMaxVarintBytes> key_size;
-  const std::string_view prefix(key_size.data(), WriteVarint(key_size.data(), key.size()));
   const size_t byte_count =
-      prefix.size() + key.size() + header.view().size() + payload.size() + suffix.size();
+      GetStringBytes(key.size()) + header.view().size() + payload.size() + suffix.size();
   char* bytes = std::allocator<char>().allocate(GetBlockBytes(byte_count));
-  char* next = bytes;
-  for (const std::string_view part : {prefix, key, header.view(), payload, suffix}) {
-    next = CopyBytes(part, next);
-  }
+  CopyBytes(suffix, CopyBytes(payload, CopyBytes(header.view(), WriteString(bytes, key))));
   return bytes;
-}
-
-Record::Contents Record::ReadContents() const {
-  const std::string_view key = GetKey();
-  const char* next = key.data() + key.size();
-  const uint64_t flags = ReadVarint(next);
-  Contents contents{
-      {(flags & kIsHash) != 0 ? ValueType::kHash : ValueType::kString, ReadVarint(next)}};
-  RecordView& view = contents.view;
-  if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
-  const size_t payload_bytes = ReadVarint(next);
-  if ((flags & kIsPointer) != 0) {
-    std::memcpy(&view.hash, next, sizeof(void*));
-  } else {
-    view.value = {next, payload_bytes};
-  }
-  contents.byte_count = static_cast<size_t>(next - GetBytes()) + payload_bytes;
-  return contents;
-}
-
-RecordView Record::GetView() const { return ReadContents().view; }
-
-void Record::PrefetchRemainder() const {
-  const size_t byte_count = std::min(ReadContents().byte_count, kMaxPrefetchBytes);
-  if (byte_count > kStartBytes) PrefetchBytes(GetBytes() + kStartBytes, byte_count - kStartBytes);
 }
 
 void Record::Assign(const RecordView& view, std::string_view suffix) const {
@@ -167,16 +128,6 @@ void EncodeRecord(const Record& record, ByteBuffer& output) {
   if (view.is_packed_hash()) return output.Append(view.value);
   view.ForEachField(
       [&](std::string_view field, std::string_view value) { encoder.Write(field, value); });
-}
-
-size_t ComputeEncodedBytes(std::string_view key, const RecordView& view) {
-  const size_t value_bytes =
-      view.type != ValueType::kHash
-          ? GetStringBytes(view.value.size())
-          : GetVarintBytes(view.GetFieldCount()) +
-                (view.is_packed_hash() ? view.value.size() : view.hash->encoded_byte_count());
-  return GetStringBytes(key.size()) + sizeof(view.type) + GetVarintBytes(view.version) +
-         GetVarintBytes(view.expiry_ms) + value_bytes;
 }
 
 }  // namespace pairkv

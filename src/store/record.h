@@ -2,6 +2,8 @@
 #ifndef PAIRKV_STORE_RECORD_H_
 #define PAIRKV_STORE_RECORD_H_
 
+#include <array>
+#include <cstring>
 #include <string_view>
 #include <utility>
 
@@ -23,9 +25,13 @@ struct RecordView {
 
   bool is_packed_hash() const { return type == ValueType::kHash && hash == nullptr; }
   // What the value counts against kMaxValueBytes.
-  size_t GetValueBytes() const;
+  size_t GetValueBytes() const { return type == ValueType::kHash ? GetHashBytes() : value.size(); }
   // A string has no fields.
-  size_t GetFieldCount() const;
+  size_t GetFieldCount() const {
+    if (hash != nullptr) return hash->fields().size();
+    return type == ValueType::kHash ? PackedHash(value).CountFields() : 0;
+  }
+  size_t GetHashBytes() const;  // As GetValueBytes, for a hash.
   std::optional<std::string_view> FindField(std::string_view field) const;
   // Calls `visit` with each field and its value, in the order of the fields.
   void ForEachField(const auto& visit) const {
@@ -67,10 +73,15 @@ class Record {
     const size_t key_bytes = ReadVarint(next);
     return {next, key_bytes};
   }
-  RecordView GetView() const;
+  RecordView GetView() const { return ReadContents().view; }
   // These two start to load the record into the cache. The second reads what the first has loaded.
-  void Prefetch() const { PrefetchBytes(GetBytes(), kStartBytes); }
-  void PrefetchRemainder() const;
+  void Prefetch() const { PrefetchObject(reinterpret_cast<const StartBytes*>(GetBytes())); }
+  void PrefetchRemainder() const {
+    const size_t byte_count = std::min(ReadContents().byte_count, kMaxPrefetchBytes);
+    if (byte_count > sizeof(StartBytes)) {
+      PrefetchBytes(GetBytes() + sizeof(StartBytes), byte_count - sizeof(StartBytes));
+    }
+  }
 
   // Replaces everything but the key with `view`, and appends `suffix` to its `value`. `view` may
   // refer to the current value or hash. The key's address changes, its content does not, so this
@@ -78,12 +89,17 @@ class Record {
   void Assign(const RecordView& view, std::string_view suffix = {}) const;
 
  private:
+  class Header;
   struct Contents {
     RecordView view;
     size_t byte_count = 0;  // Of the whole record, whose allocation is the next size class.
   };
 
-  static constexpr size_t kStartBytes = 2 * kCacheLineBytes;
+  using StartBytes = std::array<char, 2 * kCacheLineBytes>;
+
+  static constexpr unsigned kIsHash = 1;
+  static constexpr unsigned kHasExpiry = 2;
+  static constexpr unsigned kIsPointer = 4;
   // An address has 48 bits, of which the low 3 are zero.
   static constexpr unsigned kAlignmentBitCount = 3;
   static constexpr unsigned kTagShift = 64 - kTagBitCount;
@@ -95,10 +111,29 @@ class Record {
   }
   void SetBytes(char* bytes) const;
   void Free();
-  Contents ReadContents() const;
+  // Inlined, so that each caller computes only the fields that it uses.
+  [[gnu::always_inline]] Contents ReadContents() const {
+    const std::string_view key = GetKey();
+    const char* next = key.data() + key.size();
+    const auto flags = static_cast<uint8_t>(*next++);
+    Contents contents{
+        {(flags & kIsHash) != 0 ? ValueType::kHash : ValueType::kString, ReadVarint(next)}};
+    RecordView& view = contents.view;
+    if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
+    const size_t payload_bytes = ReadVarint(next);
+    if ((flags & kIsPointer) != 0) {
+      std::memcpy(&view.hash, next, sizeof(void*));
+    } else {
+      view.value = {next, payload_bytes};
+    }
+    contents.byte_count = static_cast<size_t>(next - GetBytes()) + payload_bytes;
+    return contents;
+  }
   static uint64_t ReadVarint(const char*& next) {
-    uint64_t value = 0;
-    for (unsigned shift = 0;; shift += 7) {
+    uint64_t value = static_cast<uint8_t>(*next++);
+    if (value < 0x80) return value;
+    value &= 0x7FU;
+    for (unsigned shift = 7;; shift += 7) {
       const auto byte = static_cast<uint8_t>(*next++);
       value |= uint64_t{byte & 0x7FU} << shift;
       if (byte < 0x80) return value;
@@ -112,7 +147,15 @@ class Record {
 // Appends `record` in the form that it has in an image.
 void EncodeRecord(const Record& record, ByteBuffer& output);
 // Returns the size of that form.
-size_t ComputeEncodedBytes(std::string_view key, const RecordView& view);
+inline size_t ComputeEncodedBytes(std::string_view key, const RecordView& view) {
+  const size_t value_bytes =
+      view.type != ValueType::kHash
+          ? GetStringBytes(view.value.size())
+          : GetVarintBytes(view.GetFieldCount()) +
+                (view.is_packed_hash() ? view.value.size() : view.hash->encoded_byte_count());
+  return GetStringBytes(key.size()) + sizeof(view.type) + GetVarintBytes(view.version) +
+         GetVarintBytes(view.expiry_ms) + value_bytes;
+}
 
 }  // namespace pairkv
 

@@ -100,9 +100,10 @@ class UndoWriter {
   explicit UndoWriter(ByteBuffer* output = nullptr, absl::Cord* prefix = nullptr)
       : output_(output), prefix_(prefix) {}
 
+  bool is_enabled() const { return output_ != nullptr; }
   template <typename Step>
   void AddStep(const Step& step) const {
-    if (output_ != nullptr) WriteValues(UndoStep(Step{}).index(), step);
+    if (is_enabled()) WriteValues(FindStepIndex<Step>(), step);
   }
   // Adds the steps that revert `mutation`, which is about to be applied to `table`. Their size
   // follows what the mutation overwrites, not the size of the key's value.
@@ -110,10 +111,23 @@ class UndoWriter {
 
  private:
   static constexpr size_t kMaxOutputBytes = 2048;
+  // A record up to this size needs no prefix, and so no allocation.
+  static constexpr size_t kMaxFirstOutputBytes = size_t{16} << 10U;
 
+  template <typename Step, size_t kIndex = 0>
+  static constexpr size_t FindStepIndex() {
+    if constexpr (std::is_same_v<Step, std::variant_alternative_t<kIndex, UndoStep>>) {
+      return kIndex;
+    } else {
+      return FindStepIndex<Step, kIndex + 1>();
+    }
+  }
   void WriteValues(const auto&... values) const {
     Encoder(*output_).Write(values...);
-    if (output_->size() > kMaxOutputBytes && prefix_ != nullptr) MoveOutputToPrefix();
+    if (output_->size() > kMaxOutputBytes && prefix_ != nullptr &&
+        (output_->size() > kMaxFirstOutputBytes || !prefix_->empty())) {
+      MoveOutputToPrefix();
+    }
   }
   void MoveOutputToPrefix() const;
 
