@@ -5,8 +5,8 @@
 #include <span>
 #include <string_view>
 
-#include "client/intrusive_list.h"
 #include "client/node_link.h"
+#include "common/intrusive_list.h"
 
 namespace pairkv {
 

@@ -7,8 +7,8 @@
 
 #include "client/client_core.h"
 #include "client/credit_queue.h"
-#include "client/intrusive_list.h"
 #include "client/link_pool.h"
+#include "common/intrusive_list.h"
 
 namespace pairkv {
 

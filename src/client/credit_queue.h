@@ -5,7 +5,7 @@
 #include <map>
 
 #include "client/client_core.h"
-#include "client/intrusive_list.h"
+#include "common/intrusive_list.h"
 #include "policy/backlog_monitor.h"
 #include "policy/credit_table.h"
 

@@ -205,7 +205,9 @@ class Decoder {
 
   // The input is empty, or its first byte is not the varint's last.
   [[gnu::pure]] static Varint ParseLongVarint(const char* next, const char* end);
-  [[gnu::noinline]] static void AssignString(auto& string, std::string_view bytes) { string = bytes; }
+  [[gnu::noinline]] static void AssignString(auto& string, std::string_view bytes) {
+    string = bytes;
+  }
 
   uint64_t Fail() {
     ok_ = false;

@@ -37,7 +37,8 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
       if (Batch batch; decoder.Read(batch)) AddBatchItems(batch.items);
       break;
     case MessageType::kPrepare:
-      if (Prepare prepare; decoder.Read(prepare)) AddOperations(prepare.bucket, prepare.operations, /*is_one_bucket=*/true);
+      if (Prepare prepare; decoder.Read(prepare))
+        AddOperations(prepare.bucket, prepare.operations, /*is_one_bucket=*/true);
       break;
     case MessageType::kVote:
       if (AttemptId attempt; decoder.Read(attempt)) AddVote(attempt);

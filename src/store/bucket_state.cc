@@ -169,12 +169,15 @@ void BucketState::UpdateMinVersion() {
   table_.set_min_version(position_.index >> kForcedIndexShift << kForcedIndexShift);
 }
 
-bool BucketState::ApplyEntry(const WriteEntry& entry) {
+bool BucketState::ApplyEntry(WriteEntry& entry) {
   if (!AreValidMutations(entry.mutations, uploads_)) return false;
   const std::string_view results = entry.result ? entry.result->results : std::string_view();
   ApplyMutations(entry.mutations, position_.index + 1, results);
   if (entry.result) results_.Append(*entry.result);
-  if (entry.decision) AddOutcome(*entry.decision, entry.decision->results_bucket ? results : "");
+  if (entry.decision) {
+    const bool keeps_results = entry.decision->results_bucket.has_value();
+    AddOutcome(*std::move(entry.decision), keeps_results ? results : "");
+  }
   return true;
 }
 
@@ -182,10 +185,11 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const auto iterator = prepared_writes_.find(entry.attempt);
   if (iterator == prepared_writes_.end()) return true;
   const PreparedWrite& prepared = iterator->second;
-  if (!AreValidMutations(entry.deferred_mutations)) return false;
+  const bool has_deferred_mutations = !entry.deferred_mutations.empty();
+  if (has_deferred_mutations && !AreValidMutations(entry.deferred_mutations)) return false;
   if (entry.is_commit) {
     ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, entry.time);
-    ApplyMutations(entry.deferred_mutations, prepared.index, {});
+    if (has_deferred_mutations) ApplyMutations(entry.deferred_mutations, prepared.index, {});
   }
   if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable)) {
     AddOutcome(
@@ -199,8 +203,11 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
 
 bool BucketState::ApplyEntry(const ForgetEntry& entry) {
   if (const auto iterator = outcomes_.find(entry.attempt); iterator != outcomes_.end()) {
-    undo_.AddStep(undo::RestoreOutcome{iterator->second.decision, iterator->second.results});
-    pending_bytes_ -= iterator->second.CountBytes();
+    OutcomeRecord& outcome = iterator->second;
+    pending_bytes_ -= outcome.CountBytes();
+    if (undo_.is_enabled()) {
+      undo_.AddStep(undo::RestoreOutcome{std::move(outcome.decision), outcome.results});
+    }
     outcomes_.erase(iterator);
   }
   return true;
@@ -329,40 +336,49 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
   PreparedWrite& prepared = iterator->second;
   prepared.index = index;
   prepared.encoded_entry = std::string(fields);
-  const PrepareEntry& entry = prepared.entry;
   bool has_conflict = false;
-  const auto check_lock = [&](const Mutation& mutation, UploadId /*id*/) {
-    has_conflict |= FindLock(mutation.key) != nullptr;
-  };
-  if (!Decode(prepared.encoded_entry, prepared.entry) ||
-      !VisitMutations(entry.mutations, {}, check_lock) || has_conflict ||
-      std::any_of(entry.keys.begin(), entry.keys.end(), [&](std::string_view key) {
-        return FindLock(key, LockMode::kShared) != nullptr;
-      })) {
-    prepared_writes_.erase(iterator);
-    return nullptr;
-  }
-  const auto add_lock = [&](std::string_view key, LockMode mode) {
-    const auto [lock, is_added] =
-        locks_.try_emplace({HashBytes(key), key, index}, KeyLock{&prepared, mode});
-    if (is_added) prepared.locks.push_back(lock);
-  };
-  VisitMutations(entry.mutations, {}, [&](const Mutation& mutation, UploadId /*id*/) {
-    add_lock(mutation.key, LockMode::kExclusive);
+  const auto lock_written_key = [&](const Mutation& mutation, UploadId /*id*/) {
+    has_conflict |= !AddLock(prepared, mutation.key, LockMode::kExclusive);
     if (mutation.type == MutationType::kLock) prepared.reserved_bytes += mutation.reserved_bytes;
-  });
-  for (const std::string_view key : entry.keys) add_lock(key, LockMode::kShared);
+  };
+  const bool is_valid = Decode(prepared.encoded_entry, prepared.entry) &&
+                        VisitMutations(prepared.entry.mutations, {}, lock_written_key) &&
+                        !has_conflict &&
+                        std::ranges::all_of(prepared.entry.keys, [&](std::string_view key) {
+                          return AddLock(prepared, key, LockMode::kShared);
+                        });
   pending_bytes_ += prepared.encoded_entry.size() + prepared.reserved_bytes;
-  return &prepared;
+  if (is_valid) return &prepared;
+  ErasePreparedWrite(iterator);
+  return nullptr;
 }
 
-void BucketState::AddOutcome(const CommitDecision& decision, std::string_view results) {
-  const auto [iterator, is_new] = outcomes_.try_emplace(decision.attempt);
+// The exclusive locks of a prepared write are added before its shared ones.
+bool BucketState::AddLock(PreparedWrite& prepared, std::string_view key, LockMode mode) {
+  if (!prepared.locks.empty() && std::get<std::string_view>(prepared.locks.back()->first) == key) {
+    return true;
+  }
+  const uint64_t hash = HashBytes(key);
+  const auto first = locks_.lower_bound({hash, key, 0});
+  if (first != locks_.end() && std::get<std::string_view>(first->first) == key) {
+    if (first->second.owner == &prepared) return true;
+    if (first->second.mode == LockMode::kExclusive || mode == LockMode::kExclusive) return false;
+  }
+  const size_t lock_count = locks_.size();
+  const auto lock =
+      locks_.try_emplace(first, {hash, key, prepared.index}, KeyLock{&prepared, mode});
+  if (locks_.size() > lock_count) prepared.locks.push_back(lock);
+  return true;
+}
+
+void BucketState::AddOutcome(CommitDecision decision, std::string_view results) {
+  const AttemptId attempt = decision.attempt;
+  const auto [iterator, is_new] = outcomes_.try_emplace(attempt);
   if (!is_new) return;
-  undo_.AddStep(undo::DropOutcome{decision.attempt});
+  undo_.AddStep(undo::DropOutcome{attempt});
   OutcomeRecord& outcome = iterator->second;
-  outcome.decision = decision;
-  outcome.results = results;
+  outcome.decision = std::move(decision);
+  if (!results.empty()) outcome.results = results;
   pending_bytes_ += outcome.CountBytes();
 }
 
@@ -371,7 +387,7 @@ void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
   VisitMutations(mutations, uploads_, [&](const Mutation& logged, UploadId upload_id) {
     if (logged.type == MutationType::kLock) return;
     const Mutation mutation = time.ResolveExpiry(logged);
-    undo_.AddInverse(table_, mutation);
+    if (undo_.is_enabled()) undo_.AddInverse(table_, mutation);
     ApplyMutation(mutation, version, results);
     if (upload_id == 0) return;
     if (mutation.type == MutationType::kPut) {

@@ -9,6 +9,8 @@
 #include <string_view>
 #include <tuple>
 
+#include "common/intrusive_list.h"
+#include "policy/query_schedule.h"
 #include "protocol/cluster_map.h"
 #include "protocol/token_record.h"
 #include "store/key_table.h"
@@ -57,6 +59,15 @@ struct PreparedWrite {
   PrepareEntry entry;  // Refers to `encoded_entry`.
   absl::InlinedVector<Locks::iterator, 2> locks;
   size_t reserved_bytes = 0;  // The sum over its mutations of type kLock.
+
+  // What the LockMonitor of the primary knows. It is not replicated.
+  struct Monitoring {
+    ListHook<const PreparedWrite> hook;
+    BucketId bucket = 0;
+    QuerySchedule::Lock schedule;
+    std::optional<uint64_t> evaluation_time_ms;  // A Unix time. An inherited write has none.
+  };
+  mutable Monitoring monitoring{ListHook<const PreparedWrite>(this)};
 
   // That of its strongest lock.
   LockMode GetLockMode() const {
@@ -175,7 +186,7 @@ class BucketState {
   template <typename Entry>
   bool DecodeAndApply(std::string_view fields);
   bool ApplyEntry(const MarkerEntry& entry);
-  bool ApplyEntry(const WriteEntry& entry);
+  bool ApplyEntry(WriteEntry& entry);
   bool ApplyEntry(const ResolveEntry& entry);
   bool ApplyEntry(const ForgetEntry& entry);
   bool ApplyEntry(const TrimResultsEntry& entry);
@@ -203,7 +214,9 @@ class BucketState {
   // Returns null if `fields` are malformed.
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
   void ErasePreparedWrite(PreparedWrites::iterator iterator);
-  void AddOutcome(const CommitDecision& decision, std::string_view results);
+  // Returns false if another prepared write has a lock on `key` that excludes `mode`.
+  bool AddLock(PreparedWrite& prepared, std::string_view key, LockMode mode);
+  void AddOutcome(CommitDecision decision, std::string_view results);
   void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results,
                       const CommitTime& time = {});
   void ApplyMutation(const Mutation& mutation, LogIndex version, std::string_view results);

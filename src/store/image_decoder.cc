@@ -69,7 +69,7 @@ bool ImageDecoder::DecodeOutcome(Decoder& decoder) {
   CommitDecision decision;
   std::string_view results;
   if (!decoder.Read(decision, results)) return false;
-  state_->AddOutcome(decision, results);
+  state_->AddOutcome(std::move(decision), results);
   return Advance(1);
 }
 

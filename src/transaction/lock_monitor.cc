@@ -7,41 +7,41 @@
 
 namespace pairkv {
 
-void LockMonitor::AddLock(BucketId bucket, const AttemptId& attempt, uint64_t evaluation_time_ms) {
-  locks_[{bucket, attempt}] = {{context_.GetTime()}, evaluation_time_ms};
+void LockMonitor::AddLock(BucketId bucket, const PreparedWrite& prepared,
+                          std::optional<uint64_t> evaluation_time_ms) {
+  PreparedWrite::Monitoring& monitoring = prepared.monitoring;
+  monitoring.bucket = bucket;
+  monitoring.schedule = {context_.GetTime()};
+  monitoring.evaluation_time_ms = evaluation_time_ms;
+  locks_.PushBack(monitoring.hook);
   poll_timer_.Start(context_.tuning.query_timeout);
 }
 
-std::optional<uint64_t> LockMonitor::FindEvaluationTimeMs(BucketId bucket,
-                                                          const AttemptId& attempt) const {
-  const auto lock = locks_.find({bucket, attempt});
-  return lock == locks_.end() ? std::nullopt : lock->second.evaluation_time_ms;
-}
-
-void LockMonitor::RemoveLock(BucketId bucket, const AttemptId& attempt) {
-  const auto lock = locks_.find({bucket, attempt});
-  PAIRKV_CHECK(lock != locks_.end(), "unmonitored lock in bucket={} of home={} sequence={}", bucket,
-               attempt.home, attempt.sequence);
-  schedule_.RecordUnlock(lock->second, context_.GetTime());
-  locks_.erase(lock);
+void LockMonitor::RemoveLock(const PreparedWrite& prepared) {
+  PAIRKV_CHECK(prepared.monitoring.hook.is_linked(), "unmonitored lock of home={} sequence={}",
+               prepared.entry.attempt.home, prepared.entry.attempt.sequence);
+  schedule_.RecordUnlock(prepared.monitoring.schedule, context_.GetTime());
+  prepared.monitoring.hook.Unlink();
 }
 
 Duration LockMonitor::GetOldestLockAge() const {
-  Time oldest_time = context_.GetTime();
-  for (const auto& [id, lock] : locks_) oldest_time = std::min(oldest_time, lock.prepare_time);
-  return context_.GetTime() - oldest_time;
+  if (locks_.empty()) return Duration::zero();
+  return context_.GetTime() - locks_.front()->monitoring.schedule.prepare_time;
 }
 
 void LockMonitor::OnPrimaryStarted(const Bucket& bucket) {
   for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
     context_.node.CountEvent("prepared_writes_inherited");
-    QuerySchedule::RecordFailure(locks_[{bucket.id, attempt}] = {{context_.GetTime()}});
+    AddLock(bucket.id, prepared, std::nullopt);
+    QuerySchedule::RecordFailure(prepared.monitoring.schedule);
     failure_timer_.Defer();
   }
 }
 
-void LockMonitor::OnPrimaryEnded(BucketId bucket) {
-  locks_.erase(locks_.lower_bound({bucket, {}}), locks_.lower_bound({bucket + 1, {}}));
+void LockMonitor::OnPrimaryEnded(const Bucket& bucket) {
+  for (const auto& [attempt, prepared] : bucket.state.prepared_writes()) {
+    prepared.monitoring.hook.Unlink();
+  }
 }
 
 void LockMonitor::OnRoutesChanged(std::span<const BucketId> buckets) {
@@ -64,27 +64,25 @@ void LockMonitor::OnPeerReset(NodeId peer) {
 
 // The home of a one-round commit lists the other buckets, and needs their votes.
 void LockMonitor::QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected) {
-  for (auto& [id, lock] : locks_) {
-    const auto& [bucket_id, attempt] = id;
-    const Bucket* bucket = context_.node.buckets.FindPrimary(bucket_id);
-    const PreparedWrite* prepared = bucket ? bucket->state.FindPreparedWrite(attempt) : nullptr;
-    PAIRKV_CHECK(prepared != nullptr, "no prepared write in bucket={} of home={} sequence={}",
-                 bucket_id, attempt.home, attempt.sequence);
-    if (is_affected(attempt.home) || std::ranges::any_of(prepared->entry.buckets, is_affected)) {
-      QuerySchedule::RecordFailure(lock);
+  locks_.ForEach([&](const PreparedWrite& prepared) {
+    const PrepareEntry& entry = prepared.entry;
+    PAIRKV_CHECK(context_.node.buckets.FindPrimary(prepared.monitoring.bucket) != nullptr,
+                 "monitored lock without a primary in bucket={}", prepared.monitoring.bucket);
+    if (is_affected(entry.attempt.home) || std::ranges::any_of(entry.buckets, is_affected)) {
+      QuerySchedule::RecordFailure(prepared.monitoring.schedule);
       failure_timer_.Defer();
     }
-  }
+  });
 }
 
 void LockMonitor::QueryOverdueOutcomes() {
   const Time now = context_.GetTime();
-  for (auto& [id, lock] : locks_) {
-    const auto& [bucket, attempt] = id;
+  locks_.ForEach([&](const PreparedWrite& prepared) {
+    const BucketId bucket = prepared.monitoring.bucket;
+    const AttemptId& attempt = prepared.entry.attempt;
+    QuerySchedule::Lock& lock = prepared.monitoring.schedule;
     const bool has_waiters = lock_waiters_.HasWaiters(bucket, attempt);
-    if (!schedule_.TryStartQuery(lock, has_waiters, now)) {
-      continue;
-    }
+    if (!schedule_.TryStartQuery(lock, has_waiters, now)) return;
     context_.node.CountEvent("overdue_outcome_queries");
     context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket, 0, has_waiters});
     context_.ExpectResponse(attempt.home);
@@ -92,7 +90,7 @@ void LockMonitor::QueryOverdueOutcomes() {
         now - lock.prepare_time > 2 * context_.tuning.response_timeout) {
       context_.peers.Send(context_.node.self.node, Decision{attempt, bucket, DecisionCode::kAbort});
     }
-  }
+  });
   if (!locks_.empty()) poll_timer_.Start(context_.tuning.query_timeout);
 }
 

@@ -4,9 +4,7 @@
 
 #include <optional>
 #include <span>
-#include <utility>
 
-#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "absl/functional/function_ref.h"
 #include "policy/query_schedule.h"
@@ -21,25 +19,19 @@ class LockMonitor {
       : context_(context), lock_waiters_(lock_waiters) {}
 
   // `evaluation_time_ms` is the Unix time at which the prepare was evaluated.
-  void AddLock(BucketId bucket, const AttemptId& attempt, uint64_t evaluation_time_ms);
-  // Returns nullopt unless `attempt` is prepared, and this primary has evaluated it.
-  std::optional<uint64_t> FindEvaluationTimeMs(BucketId bucket, const AttemptId& attempt) const;
-  void RemoveLock(BucketId bucket, const AttemptId& attempt);
+  void AddLock(BucketId bucket, const PreparedWrite& prepared,
+               std::optional<uint64_t> evaluation_time_ms);
+  void RemoveLock(const PreparedWrite& prepared);
   Duration GetOldestLockAge() const;
 
   // Asks the homes about the prepared writes that the last primary of `bucket` left.
   void OnPrimaryStarted(const Bucket& bucket);
-  void OnPrimaryEnded(BucketId bucket);
+  static void OnPrimaryEnded(const Bucket& bucket);
   // These two ask for the outcomes that the failure may have lost.
   void OnRoutesChanged(std::span<const BucketId> buckets);
   void OnPeerReset(NodeId peer);
 
  private:
-  using LockId = std::pair<BucketId, AttemptId>;
-  struct Lock : QuerySchedule::Lock {
-    std::optional<uint64_t> evaluation_time_ms;
-  };
-
   void QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_affected);
   void QueryOverdueOutcomes();
   void HandleChangedRoutes();
@@ -47,8 +39,8 @@ class LockMonitor {
   TransactionContext& context_;
   const LockWaiters& lock_waiters_;
   QuerySchedule schedule_{context_.tuning};
-  // Exactly the prepared writes of the buckets of which this node is the primary.
-  absl::btree_map<LockId, Lock> locks_;
+  // Exactly the prepared writes of the buckets of which this node is the primary, oldest first.
+  IntrusiveList<const PreparedWrite> locks_;
   absl::flat_hash_set<BucketId> changed_buckets_;
   Timer route_timer_{context_.node.runtime, [this] { HandleChangedRoutes(); }};
   Timer poll_timer_{context_.node.runtime, [this] { QueryOverdueOutcomes(); }};

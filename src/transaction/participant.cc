@@ -50,8 +50,9 @@ void Participant::ReplacePrepare(Job job, Bucket& bucket, OperationSpan operatio
                                  const FixedTime& fixed) {
   AttemptId previous = job.prepare.attempt;
   previous.UnpackSequence(fixed.previous_sequence);
+  const PreparedWrite* prepared = bucket.state.FindPreparedWrite(previous);
   const std::optional<uint64_t> min_time_ms =
-      lock_monitor_.FindEvaluationTimeMs(bucket.id, previous);
+      prepared != nullptr ? prepared->monitoring.evaluation_time_ms : std::nullopt;
   if (!min_time_ms) return SendRefusal(job, {ReplyCode::kNotApplied});
   // The bounds matter only if the clock of the home differs from this node's.
   const uint64_t max_time_ms =
@@ -208,7 +209,7 @@ void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan op
   }
   context_.replicator.Append(bucket, entry);
   context_.evaluator.LimitResultBytes(bucket);
-  lock_monitor_.AddLock(bucket.id, entry.attempt, time_ms);
+  lock_monitor_.AddLock(bucket.id, *bucket.state.FindPreparedWrite(entry.attempt), time_ms);
 }
 
 void Participant::SendVoteWhenCommitted(const Job& job, Bucket& bucket,
@@ -320,7 +321,7 @@ bool Participant::AppendResolve(Bucket& bucket, ResolveEntry entry) {
   // A log may hold a prepared write that stores the results under any number of keys, although
   // ValidateRequest refuses it. No memory suffices for that.
   if (!entry.results.empty() && prepared->CountResultRecords() != 1) entry.results = {};
-  lock_monitor_.RemoveLock(bucket.id, entry.attempt);
+  lock_monitor_.RemoveLock(*prepared);
   // If this entry is lost, the next primary asks the home, which still has the outcome. A home that
   // has forgotten a commit tells a replaced primary to abort.
   const bool delays_reads = !entry.is_commit && !IsPlanted(PlantedBug::kReadIgnoresAbortEntry);

@@ -77,8 +77,9 @@ void TransactionLayer::OnPrimaryStarted(Bucket& bucket) {
 }
 
 void TransactionLayer::OnPrimaryEnded(BucketId bucket) {
-  lock_monitor_.OnPrimaryEnded(bucket);
-  announcer_.OnPrimaryEnded(*context_.node.buckets.Find(bucket));
+  const Bucket& ended = *context_.node.buckets.Find(bucket);
+  LockMonitor::OnPrimaryEnded(ended);
+  announcer_.OnPrimaryEnded(ended);
   lock_waiters_.OnPrimaryEnded(bucket);
   coordinator_.OnRoutesChanged();
 }

@@ -1,6 +1,6 @@
 // A doubly linked list whose links are members of its elements, so that it never allocates.
-#ifndef PAIRKV_CLIENT_INTRUSIVE_LIST_H_
-#define PAIRKV_CLIENT_INTRUSIVE_LIST_H_
+#ifndef PAIRKV_COMMON_INTRUSIVE_LIST_H_
+#define PAIRKV_COMMON_INTRUSIVE_LIST_H_
 
 namespace pairkv {
 
@@ -76,4 +76,4 @@ class IntrusiveList {
 
 }  // namespace pairkv
 
-#endif  // PAIRKV_CLIENT_INTRUSIVE_LIST_H_
+#endif  // PAIRKV_COMMON_INTRUSIVE_LIST_H_
