@@ -12,6 +12,7 @@ include(CMakeDependentOption)
 cmake_dependent_option(PAIRKV_BUILD_TESTS "Build the tests and the simulator"
   ${PROJECT_IS_TOP_LEVEL} PAIRKV_BUILD_SERVERS OFF)
 option(PAIRKV_PLANTED_BUGS "Compile the planted protocol bugs; never for a release" OFF)
+option(PAIRKV_FOR_CLANG_TIDY "Omit the flags that Clang rejects; never for running a program" OFF)
 set(PAIRKV_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
 
 include(cmake/layers.cmake)

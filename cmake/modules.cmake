@@ -18,6 +18,10 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   target_compile_options(pairkv_options INTERFACE -Wno-restrict -Wno-maybe-uninitialized)
   # A unity build includes each source file, and GCC then takes its anonymous namespace for a header's.
   target_compile_options(pairkv_options INTERFACE -Wno-subobject-linkage)
+  # With this analysis GCC 12 misses stores to nested fields; see journal/instruction-count.md.
+  if(NOT PAIRKV_FOR_CLANG_TIDY)
+    target_compile_options(pairkv_options INTERFACE -fno-ipa-modref)
+  endif()
 endif()
 if(PAIRKV_PLANTED_BUGS)
   target_compile_definitions(pairkv_options INTERFACE PAIRKV_PLANTED_BUGS)
