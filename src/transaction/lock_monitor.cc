@@ -1,6 +1,8 @@
 #include "transaction/lock_monitor.h"
 
 #include <algorithm>
+#include <tuple>
+#include <vector>
 
 #include "common/check.h"
 #include "common/planted_bug.h"
@@ -77,20 +79,25 @@ void LockMonitor::QueryAffectedOutcomes(absl::FunctionRef<bool(BucketId)> is_aff
 
 void LockMonitor::QueryOverdueOutcomes() {
   const Time now = context_.GetTime();
+  std::vector<std::tuple<BucketId, AttemptId, bool, Time>> queries;
   locks_.ForEach([&](const PreparedWrite& prepared) {
-    const BucketId bucket = prepared.monitoring.bucket;
+    PreparedWrite::Monitoring& lock = prepared.monitoring;
     const AttemptId& attempt = prepared.entry.attempt;
-    QuerySchedule::Lock& lock = prepared.monitoring.schedule;
-    const bool has_waiters = lock_waiters_.HasWaiters(bucket, attempt);
-    if (!schedule_.TryStartQuery(lock, has_waiters, now)) return;
+    const bool has_waiters = lock_waiters_.HasWaiters(lock.bucket, attempt);
+    if (schedule_.TryStartQuery(lock.schedule, has_waiters, now)) {
+      queries.emplace_back(lock.bucket, attempt, has_waiters, lock.schedule.prepare_time);
+    }
+  });
+  std::sort(queries.begin(), queries.end());  // The answers then visit each bucket once.
+  for (const auto& [bucket, attempt, has_waiters, prepare_time] : queries) {
     context_.node.CountEvent("overdue_outcome_queries");
     context_.SendToPrimary(attempt.home, DecisionQuery{attempt, bucket, 0, has_waiters});
     context_.ExpectResponse(attempt.home);
     if (IsPlanted(PlantedBug::kUnlockOnTimer) &&
-        now - lock.prepare_time > 2 * context_.tuning.response_timeout) {
+        now - prepare_time > 2 * context_.tuning.response_timeout) {
       context_.peers.Send(context_.node.self.node, Decision{attempt, bucket, DecisionCode::kAbort});
     }
-  });
+  }
   if (!locks_.empty()) poll_timer_.Start(context_.tuning.query_timeout);
 }
 
