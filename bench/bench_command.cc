@@ -119,6 +119,8 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
             "Client instances; at least one for each thread");
   AddList(group, "--gateways", options.gateway_addresses,
           "Send the run through these RESP ports, with tokens: HOST:PORT, comma-separated");
+  group.add_flag("--multiplexed", options.is_multiplexed,
+                 "With --gateways, each client has one connection instead of a pool");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");
   group.add_option("--reservations", options.uses_reservations,
                    "Whether versioned trades take turns on a contended key");

@@ -24,6 +24,7 @@ struct BenchOptions {
   ClientCoreOptions client{.connect_eagerly = true};
   bool uses_reservations = true;
   // If not empty, the run uses RESP. The clients are divided among these addresses.
+  bool is_multiplexed = false;  // Each client has one connection to its gateway, not a pool.
   std::vector<std::string> gateway_addresses;
   ValkeyOptions valkey;
   std::vector<int> server_pids;

@@ -21,6 +21,7 @@ constexpr size_t kMaxConnectionCount = 64;
 constexpr size_t kPrefixCommandCount = 1;
 // A write with an unknown outcome is resent, as an application would.
 constexpr int kMaxSendCount = 4;
+constexpr std::string_view kOverloadedCode = "OVERLOADED";
 constexpr Duration kResendInterval = std::chrono::milliseconds(100);
 
 using Type = resp::Value::Type;
@@ -69,7 +70,7 @@ Result ConvertError(const std::string& text) {
             .failed_index = command_number - 1 - kPrefixCommandCount,
             .current = {.found = true}};
   }
-  if (words[0] == "TRYAGAIN") return {Outcome::kUnavailable};
+  if (words[0] == "TRYAGAIN" || words[0] == kOverloadedCode) return {Outcome::kUnavailable};
   if (words[0] == "UNKNOWN" || words[0] == RespPipeline::kConnectionError) {
     return {Outcome::kUnknown};
   }
@@ -103,11 +104,12 @@ Result ConvertExecReply(const resp::Value& reply) {
 
 class GatewayBackend final : public Backend {
  public:
-  GatewayBackend(Runtime& runtime, std::string address, std::string password,
+  GatewayBackend(Runtime& runtime, std::string address, std::string password, bool is_multiplexed,
                  std::shared_ptr<Backend> native)
       : runtime_(runtime),
         address_(std::move(address)),
         password_(std::move(password)),
+        is_multiplexed_(is_multiplexed),
         native_(std::move(native)),
         token_prefix_(runtime.GenerateRandom()) {}
 
@@ -183,6 +185,10 @@ class GatewayBackend final : public Backend {
       Result result = reply.type == Type::kString
                           ? MakeScriptResult(write.operations.size(), reply.text)
                           : ConvertExecReply(reply);
+      // The refusal of a resend says nothing about the earlier sends.
+      if (write.send_count > 0 && reply.text.starts_with(kOverloadedCode)) {
+        result.outcome = Outcome::kUnknown;
+      }
       if (!result.is_unknown() || ++write.send_count == kMaxSendCount)
         return write.done(std::move(result));
       unknown_writes_.push_back(std::move(write));
@@ -198,30 +204,33 @@ class GatewayBackend final : public Backend {
   }
 
   RespPipeline& RestoreConnection(RespPipeline& pipeline) {
-    if (pipeline.Reconnect()) Authenticate(pipeline);
+    if (pipeline.Reconnect()) SendHandshake(pipeline);
     return pipeline;
   }
 
-  void Authenticate(RespPipeline& pipeline) {
+  void SendHandshake(RespPipeline& pipeline) {
     if (!password_.empty()) pipeline.Send({"AUTH", password_}, false, IgnoreReply);
+    pipeline.Send({"CLIENT", "OVERLOAD", "REFUSE"}, false, IgnoreReply);
+    if (is_multiplexed_) pipeline.Send({"CLIENT", "ORDERING", "KEY"}, false, IgnoreReply);
   }
 
   RespPipeline& ChooseConnection() {
     const auto idle = std::find_if(pool_.begin(), pool_.end(),
                                    [](const auto& pipeline) { return pipeline->IsIdle(); });
     if (idle != pool_.end()) return RestoreConnection(**idle);
-    if (pool_.size() == kMaxConnectionCount) {
+    if (pool_.size() == (is_multiplexed_ ? 1 : kMaxConnectionCount)) {
       return *pool_[runtime_.GenerateRandom() % pool_.size()];
     }
     RespPipeline& pipeline =
         *pool_.emplace_back(std::make_unique<RespPipeline>(runtime_, "gateway", address_, false));
-    Authenticate(pipeline);
+    SendHandshake(pipeline);
     return pipeline;
   }
 
   Runtime& runtime_;
   const std::string address_;
   const std::string password_;
+  const bool is_multiplexed_;
   const std::shared_ptr<Backend> native_;
   const uint64_t token_prefix_;
   uint64_t token_count_ = 0;
@@ -233,9 +242,9 @@ class GatewayBackend final : public Backend {
 }  // namespace
 
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
-                                              std::string password,
+                                              std::string password, bool is_multiplexed,
                                               std::shared_ptr<Backend> native) {
-  return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password),
+  return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password), is_multiplexed,
                                           std::move(native));
 }
 

@@ -11,10 +11,11 @@
 namespace pairkv::bench {
 
 // Sends the calls of a run (ExecuteWithOptions) to the RESP port at `address`, through a pool of
-// connections. Every write is a MULTI block with a token. `native` loads and audits the data, and
+// connections, or if `is_multiplexed` through one with CLIENT ORDERING KEY, as the Node package
+// does. Every write is a MULTI block with a token. `native` loads and audits the data, and
 // may be shared by the back ends of one event loop.
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
-                                              std::string password,
+                                              std::string password, bool is_multiplexed,
                                               std::shared_ptr<Backend> native);
 
 }  // namespace pairkv::bench

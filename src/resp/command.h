@@ -35,6 +35,7 @@ struct SessionState {
   bool is_revoked = false;  // A reload has removed `password`.
   Protocol protocol = Protocol::kResp2;
   Ordering ordering = Ordering::kConnection;
+  bool prefers_refusals = false;  // CLIENT OVERLOAD REFUSE.
   std::string name;
   std::string library_name;
   std::string library_version;
@@ -101,6 +102,9 @@ struct ServerState {
   script::ScriptEngine script_compiler;  // Only checks the syntax. Nodes run the scripts.
   ScriptThrottle compile_throttle;
   ReservationCredits reservation_credits;
+  LoadShedder shedder{options.shedding};
+  uint64_t& shed_count = runtime.counters().Get("resp_overload_refusals");
+  const DurationHistogram& iterations = runtime.counters().GetHistogram("event_loop_iteration");
   bool is_stopping = false;
   uint64_t command_count = 0;
   double scan_buckets_per_key = 0;  // In the latest SCAN.

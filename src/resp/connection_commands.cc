@@ -158,6 +158,8 @@ void HandleClient(CommandContext& context) {
     session.ordering = Ordering::kKey;
   } else if (is_subcommand("ordering", 1) && context.IsArgument(2, "connection")) {
     session.ordering = Ordering::kConnection;
+  } else if (is_subcommand("overload", 1) && context.IsArgument(2, "refuse")) {
+    session.prefers_refusals = true;
   } else {
     context.FailSubcommand();
   }

@@ -20,6 +20,8 @@ using commands::QuoteArgument;
 inline constexpr std::string_view kTryAgainError = "TRYAGAIN";
 inline constexpr std::string_view kUnknownError =
     "UNKNOWN the write may have been applied, or may still be";
+// Only after CLIENT OVERLOAD REFUSE. It says nothing about an earlier send of the same token.
+inline constexpr std::string_view kOverloadedError = "OVERLOADED this send had no effect";
 inline constexpr std::string_view kBlockRemainderError =
     "UNKNOWN part of a block without MULTI; if it was sent on a broken connection before, it may "
     "have been applied";

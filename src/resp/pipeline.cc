@@ -38,9 +38,11 @@ Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_prog
 void Pipeline::AddTask(Task task, Time arrival_time) {
   is_inside_block_ = task.is_inside_block;
   if (task.is_block_remainder) RefuseBlockRemainder();
-  if (!task.plan.NeedsCall() && !task.query) {
-    if (!queue_.empty()) return queue_.AppendReply(task.encoded_reply);
-    block_replies_ += task.encoded_reply;
+  const bool is_answered = !task.plan.NeedsCall() && !task.query;
+  if (is_answered || shedder_.TryRefuseNewTask(task)) {
+    const std::string_view reply = is_answered ? task.encoded_reply : shedder_.GetRefusalReply();
+    if (!queue_.empty()) return queue_.AppendReply(reply);
+    block_replies_ += reply;
     if (!task.is_inside_block) FlushBlockReplies();
     return;
   }
@@ -48,6 +50,7 @@ void Pipeline::AddTask(Task task, Time arrival_time) {
   QueuedTask& queued = queue_.AddTask(std::move(task));
   unknown_writes_.OnTaskArrived(queued);
   deadlines_.SetDeadline(queued, arrival_time);
+  shedder_.OnTaskQueued(queued);
 }
 
 void Pipeline::RefuseBlockRemainder() {
@@ -116,6 +119,10 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const Plan& plan = first.task.plan;
   if (plan.GetWatchCheckCount() > 0 && plan.token.empty() && plan.watch_list->has_failed) {
     return FailTask(first, {.outcome = Outcome::kCheckFailed});
+  }
+  if (shedder_.TryRefuseWaitingTask(first)) {
+    queue_.FinishTask(first, std::string(shedder_.GetRefusalReply()));
+    return on_progress_();
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
   if (timeout == Duration() || is_stopping ||
@@ -191,7 +198,7 @@ void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
                               queue_.EndCall({&queued});
                               if (has_timed_out) deadlines_.RecordTimeout(queued, queue_);
                               if (server_.buffers.HasReadReplySpace(encoded_reply.size())) {
-                                queue_.FinishTask(queued, std::move(encoded_reply));
+                                FinishTask(queued, std::move(encoded_reply));
                                 on_large_reply_();
                               } else {
                                 server_.buffers.RecordShortage(encoded_reply.size());
@@ -376,7 +383,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   }
   ReplyWriter writer(output, queued.task.protocol);
   WriteCommittedReply(plan, results, writer);
-  queue_.FinishTask(queued, server_.TakeScratch());
+  FinishTask(queued, server_.TakeScratch());
 }
 
 void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
@@ -397,8 +404,13 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   } else {
     WriteFailedReply(plan, result, writer);
   }
-  queue_.FinishTask(queued, server_.TakeScratch());
+  FinishTask(queued, server_.TakeScratch());
   on_progress_();
+}
+
+void Pipeline::FinishTask(QueuedTask& queued, std::string encoded_reply) {
+  shedder_.OnTaskEnded(queued);
+  queue_.FinishTask(queued, std::move(encoded_reply));
 }
 
 }  // namespace pairkv::resp

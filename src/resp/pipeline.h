@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "resp/command.h"
+#include "resp/connection_shedder.h"
 #include "resp/group_planner.h"
 #include "resp/keyspace_reader.h"
 #include "resp/read_reservation.h"
@@ -36,6 +37,7 @@ class Pipeline {
   // Until then a client may repeat any of the commands on a new connection.
   bool is_repeatable() const { return is_repeatable_; }
   UnknownWrites& unknown_writes() { return unknown_writes_; }
+  ConnectionShedder& shedder() { return shedder_; }
   bool empty() const { return queue_.empty(); }
   bool has_running_call() const { return queue_.has_running_call(); }
   // The caller stops parsing while this holds.
@@ -65,6 +67,7 @@ class Pipeline {
   void CommitBatch(const Batch& batch, Results results);
   void CommitTask(QueuedTask& queued, Results results);
   void FailTask(QueuedTask& queued, const Result& result);
+  void FinishTask(QueuedTask& queued, std::string encoded_reply);
 
   ServerState& server_;
   Connection& connection_;
@@ -74,6 +77,7 @@ class Pipeline {
   // them they wait for its reply, which saves a packet and a wakeup of the client.
   std::string block_replies_;
   TaskQueue queue_;
+  ConnectionShedder shedder_{server_, queue_};
   TaskDeadlines deadlines_{server_};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
   ReadReservation reservation_{server_, queue_, [this] { on_progress_(); }};

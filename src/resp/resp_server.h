@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/client_core.h"
+#include "policy/load_shedder.h"
 #include "protocol/credentials.h"
 #include "resp/script_cache.h"
 #include "runtime/runtime.h"
@@ -47,6 +48,7 @@ struct RespOptions {
   RespTuning tuning;
   // Shared by the copies of these options.
   std::shared_ptr<resp::ScriptCache> script_cache = std::make_shared<resp::ScriptCache>();
+  SheddingTuning shedding;
 
   bool HasTokenlessKeys() const { return !requires_tokens || !tokenless_prefixes.empty(); }
   bool IsTokenlessKey(std::string_view key) const {

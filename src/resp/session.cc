@@ -78,7 +78,11 @@ size_t Session::OnData(std::string_view input) {
   progress_timer_.Defer();
   const size_t input_bytes = input.size();
   if (is_input_finished_) return input_bytes;
+  ConnectionShedder& shedder = pipeline_.shedder();
+  const bool is_unprompted = !pipeline_.empty() && IsBetweenRequests();
+  shedder.BeginInput(state_.prefers_refusals);
   const ParseEnd end = backlog_.empty() ? ParseCommands(input) : ParseEnd::kOutputFull;
+  shedder.EndInput(is_unprompted && IsBetweenRequests(), input_bytes);
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {
     backlog_.Append(input);
     input_times_.RecordBacklog(input.size(), server_.runtime.GetTime());

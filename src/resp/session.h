@@ -61,6 +61,7 @@ class Session final : private Connection::Handler {
   void CheckForDeadlock();
   // True if every command that has arrived is complete, and has its reply.
   bool IsIdle() const;
+  bool IsBetweenRequests() const { return !parser_.is_inside_command() && !state_.transaction; }
   bool IsStopping() const { return server_.is_stopping || state_.is_revoked; }
   bool ShouldFinishInput();
   void ContinueClose(bool is_output_full);

@@ -51,6 +51,8 @@ bool TaskQueue::IsFull() const {
   return tasks_.size() >= kMaxTaskCount || byte_count_ >= kMaxQueuedBytes;
 }
 
+bool TaskQueue::IsHalfFull() const { return tasks_.size() >= kMaxTaskCount / 2; }
+
 QueuedTask* TaskQueue::FindStartableTask(size_t max_reply_bytes) {
   if (is_exclusive_call_running_) return nullptr;
   for (; admitted_count_ < tasks_.size(); ++admitted_count_) {

@@ -11,6 +11,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "common/types.h"
+#include "policy/load_shedder.h"
 #include "resp/field_filter.h"
 #include "resp/task.h"
 
@@ -33,6 +34,8 @@ struct QueuedTask {
   bool is_refused = false;
   bool follows_unknown_write = false;  // Implies `is_refused`.
   bool is_resend = false;              // Its token has got -UNKNOWN on this connection.
+  LoadShedder::Ticket ticket = LoadShedder::kNoTicket;  // If its connection is multiplexed.
+  Duration input_delay{};                               // Before `task.receive_time`.
   size_t byte_count = 0;
   size_t dropped_reply_bytes = 0;      // Of a read whose result did not fit into the BufferPool.
   std::optional<Time> space_deadline;  // Set when it first waits for the BufferPool.
@@ -79,6 +82,7 @@ class TaskQueue {
   bool empty() const { return tasks_.empty(); }
   bool has_running_call() const { return running_call_count_ > 0; }
   bool IsFull() const;
+  bool IsHalfFull() const;
   size_t GetBufferedBytes() const { return byte_count_ + tasks_.size() * sizeof(QueuedTask); }
 
  private:

@@ -1,0 +1,101 @@
+#include "resp/connection_shedder.h"
+
+#include <algorithm>
+
+#include "resp/errors.h"
+
+namespace pairkv::resp {
+namespace {
+
+// Libraries write a long pipeline in chunks of at least this size.
+constexpr size_t kMinChunkBytes = 4096;
+constexpr uint8_t kMultiplexedInputCount = 4;
+// A connection counts as a bulk pipeline for this long after its queue was full.
+constexpr Duration kBulkHoldTime = std::chrono::seconds(5);
+
+// Refusing the commit of a versioned trade would waste its reads.
+bool IsRefusable(const Task& task) {
+  const Plan& plan = task.plan;
+  return !task.query && !plan.watch_list && !task.is_block_remainder &&
+         !(plan.has_writes &&
+           std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code) > 0);
+}
+
+}  // namespace
+
+bool ConnectionShedder::IsMultiplexed() const {
+  return prefers_refusals_ || (unprompted_count_ == kMultiplexedInputCount &&
+                               server_.runtime.GetTime() >= bulk_end_time_);
+}
+
+void ConnectionShedder::BeginInput(bool prefers_refusals) {
+  prefers_refusals_ = prefers_refusals;
+  input_delay_ = server_.runtime.GetInputDelay();
+  if (!IsMultiplexed()) return;
+  decision_ = server_.shedder.DecideOnInput(server_.runtime.GetTime(),
+                                            server_.iterations.total_duration(), input_delay_, last_input_);
+  // Behind a full queue the input would wait in the socket, where nothing refuses it.
+  if (server_.shedder.is_overloaded() && queue_.IsHalfFull()) decision_ = Decision::kRefuseAll;
+}
+
+void ConnectionShedder::EndInput(bool is_unprompted, size_t input_bytes) {
+  if (is_unprompted && input_bytes < kMinChunkBytes && unprompted_count_ < kMultiplexedInputCount) {
+    ++unprompted_count_;
+  }
+  if (queue_.IsFull()) bulk_end_time_ = server_.runtime.GetTime() + kBulkHoldTime;
+  decision_ = Decision::kAdmit;
+  input_delay_ = Duration::zero();
+}
+
+bool ConnectionShedder::TryRefuseNewTask(const Task& task) {
+  if (decision_ == Decision::kAdmit || !HasPlainRefusal(task) || !IsRefusable(task)) return false;
+  RecordRefusal();
+  return true;
+}
+
+bool ConnectionShedder::TryRefuseWaitingTask(const QueuedTask& queued) {
+  if (!server_.shedder.is_overloaded() || queued.ticket == LoadShedder::kNoTicket ||
+      server_.runtime.GetTime() - queued.task.receive_time + queued.input_delay <=
+          server_.options.shedding.max_wait ||
+      queued.is_refused || !IsMultiplexed() || !HasPlainRefusal(queued.task) ||
+      !IsRefusable(queued.task)) {
+    return false;
+  }
+  server_.shedder.RecordWithdrawal(queued.ticket);
+  RecordRefusal();
+  return true;
+}
+
+std::string_view ConnectionShedder::GetRefusalReply() const {
+  static const std::string overloaded_reply = fmt::format("-{}\r\n", kOverloadedError);
+  static const std::string try_again_reply = fmt::format("-{}\r\n", kTryAgainError);
+  return prefers_refusals_ ? overloaded_reply : try_again_reply;
+}
+
+void ConnectionShedder::OnTaskQueued(QueuedTask& queued) {
+  queued.input_delay = input_delay_;
+  if (!IsMultiplexed()) return;
+  // A resend ends the refusals that its first send has caused.
+  if (decision_ == Decision::kRefuseAll && !queued.is_resend && IsRefusable(queued.task)) {
+    queued.is_refused = true;
+    RecordRefusal();
+  }
+  if (!queued.is_refused) queued.ticket = server_.shedder.RecordAdmission();
+}
+
+void ConnectionShedder::OnTaskEnded(const QueuedTask& queued) {
+  if (queued.ticket == LoadShedder::kNoTicket) return;
+  const SheddingTuning& tuning = server_.options.shedding;
+  const Duration latency = server_.runtime.GetTime() - queued.task.socket_time + queued.input_delay;
+  server_.shedder.RecordCompletion(
+      queued.ticket,
+      IsMultiplexed() &&
+          latency > (prefers_refusals_ ? tuning.declared_late_latency : tuning.late_latency));
+}
+
+void ConnectionShedder::RecordRefusal() {
+  ++server_.shed_count;
+  server_.shedder.RecordRefusal(server_.runtime.GetTime());
+}
+
+}  // namespace pairkv::resp

@@ -1,0 +1,55 @@
+// Which requests of one connection its server's LoadShedder may refuse.
+#ifndef PAIRKV_RESP_CONNECTION_SHEDDER_H_
+#define PAIRKV_RESP_CONNECTION_SHEDDER_H_
+
+#include <string_view>
+
+#include "resp/command.h"
+#include "resp/task_queue.h"
+
+namespace pairkv::resp {
+
+// Only a multiplexed connection can build an unbounded backlog of requests that want a quick
+// answer. The callers of a pool wait for their replies, and a bulk pipeline for the socket, so
+// neither is ever refused. See journal/gateway-overload.md.
+class ConnectionShedder {
+ public:
+  ConnectionShedder(ServerState& server, const TaskQueue& queue) : server_(server), queue_(queue) {}
+
+  // These enclose the tasks of one Connection::Handler::OnData, which get one decision.
+  // `is_unprompted`: the input consists of whole requests, and earlier ones have no reply yet.
+  void BeginInput(bool prefers_refusals);
+  void EndInput(bool is_unprompted, size_t input_bytes);
+
+  // If one of these returns true, the task gets GetRefusalReply(), and has no other effect.
+  bool TryRefuseNewTask(const Task& task);
+  bool TryRefuseWaitingTask(const QueuedTask& queued);
+  std::string_view GetRefusalReply() const;
+
+  // May set QueuedTask::is_refused.
+  void OnTaskQueued(QueuedTask& queued);
+  void OnTaskEnded(const QueuedTask& queued);
+
+ private:
+  using Decision = LoadShedder::Decision;
+
+  bool IsMultiplexed() const;
+  // The -UNKNOWN of a token would hold back the later commands of its connection.
+  bool HasPlainRefusal(const Task& task) const {
+    return prefers_refusals_ || task.plan.token.empty();
+  }
+  void RecordRefusal();
+
+  ServerState& server_;
+  const TaskQueue& queue_;
+  bool prefers_refusals_ = false;
+  Decision decision_ = Decision::kAdmit;  // Outside of the input it is kAdmit.
+  uint8_t unprompted_count_ = 0;
+  Duration input_delay_{};
+  LoadShedder::Ticket last_input_ = LoadShedder::kNoTicket;
+  Time bulk_end_time_ = Time::min();
+};
+
+}  // namespace pairkv::resp
+
+#endif  // PAIRKV_RESP_CONNECTION_SHEDDER_H_
