@@ -173,6 +173,9 @@ struct Result {
   // a hash, `found` is true and `value` is empty.
   OperationResult current;
   ErrorCode error = ErrorCode::kNone;
+  // For diagnosis: how often the call was repeated, and the time since it first met a lock.
+  uint16_t retry_count = 0;
+  uint32_t lock_wait_us = 0;
 
   bool is_committed() const { return outcome == Outcome::kCommitted; }
   // If both are false, the transaction did not and will not apply.

@@ -55,6 +55,7 @@ void Call::ScheduleRetry(Duration delay) {
   if (context_.now() + delay + margin >= deadline_) return StopRetrying();
   retry_timer_ = context_.runtime.Schedule(delay, [this] {
     retry_timer_ = 0;
+    ++total_retry_count_;
     Retry();
   });
 }
@@ -71,6 +72,13 @@ void Call::RetryWithBackoff(ReplyCode code) {
   }
   context_.CountEvent("client_refused_calls");
   Abort(ErrorCode::kNone);
+}
+
+void Call::DescribeDelays(Result& result) const {
+  result.retry_count = static_cast<uint16_t>(std::min<uint32_t>(total_retry_count_, UINT16_MAX));
+  if (first_conflict_time_ == Time::max()) return;
+  const Duration wait = context_.now() - first_conflict_time_;
+  result.lock_wait_us = static_cast<uint32_t>(std::min<int64_t>(wait.count(), UINT32_MAX));
 }
 
 void Call::CancelRetry() {

@@ -26,7 +26,8 @@ struct CallContext {
   uint64_t last_one_round_sequence = 0;
   Time one_round_token_time = Time::min();  // Until then, a call with a token takes two rounds.
   StallDetector stalls{runtime, GetMaxStall()};
-  UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs())};
+  UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs()),
+ options.unknown_sends};
 
   const ClientTuning& tuning() const { return options.tuning.client; }
   Time now() const { return runtime.GetTime(); }
@@ -90,6 +91,9 @@ class Call {
   // node is overloaded.
   void RetryWithBackoff(ReplyCode code);
   void CancelRetry();
+  void RecordLockConflict() { first_conflict_time_ = std::min(first_conflict_time_, context_.now()); }
+  // Sets Result::retry_count and Result::lock_wait_us.
+  void DescribeDelays(Result& result) const;
 
  private:
   CallContext& context_;
@@ -97,7 +101,9 @@ class Call {
   const Time start_time_;
   Time deadline_;
   Runtime::TimerId retry_timer_ = 0;
-  uint32_t retry_count_ = 0;
+  Time first_conflict_time_ = Time::max();
+  uint32_t retry_count_ = 0;  // Those of RetryWithBackoff.
+  uint32_t total_retry_count_ = 0;
 };
 
 }  // namespace pairkv

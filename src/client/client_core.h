@@ -34,6 +34,9 @@ struct OneRoundOptions {
 // One copy of the cluster map for several ClientCores of one Runtime and one cluster.
 struct SharedMap;
 std::shared_ptr<SharedMap> CreateSharedMap();
+// The sends with a token and an unknown outcome, for ClientCores of any threads of one process.
+struct UnknownSendTable;
+std::shared_ptr<UnknownSendTable> CreateUnknownSendTable();
 
 struct ClientCoreOptions {
   std::vector<std::string> seed_addresses;  // Native addresses of any nodes.
@@ -55,6 +58,8 @@ struct ClientCoreOptions {
   // node. Turn it on in a client that uses all nodes. See journal/route-discovery.md.
   bool connect_eagerly = false;
   std::shared_ptr<SharedMap> shared_map;  // Null for a private map.
+  // Clients that may get resends of each other's tokens must share it. Null for a private table.
+  std::shared_ptr<UnknownSendTable> unknown_sends;
   Tuning tuning;
 };
 

@@ -100,6 +100,7 @@ void TokenCall::Start() {
   if (options().age >= context().GetMaxTokenDelay()) return ReplayOrFail({Outcome::kUnknown});
   if (const auto* send = context().unknown_sends.FindExpiringSend(
           options().token, operations()[1].number, deadline())) {
+    if (send->resolve_body.empty()) return ReplayOrFail({Outcome::kUnknown});
     if (earlier_send_ == nullptr) earlier_send_ = std::make_unique<EarlierSend>(*this);
     earlier_send_->request.ResolveWrite(send->home, send->resolve_body);
     return PollRecord();

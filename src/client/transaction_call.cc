@@ -88,11 +88,13 @@ void TransactionCall::FinishWith(Result result) {
       options_.version_origin != nullptr && options_.version_origin->is_outdated) {
     result.error = ErrorCode::kVersionsOutdated;
   }
+  DescribeDelays(result);
   result_ = std::move(result);
   Finish();
 }
 
 void TransactionCall::ReportEarly(Result result) {
+  DescribeDelays(result);
   context().calls.DeferCallback(
       [done = std::exchange(done_, nullptr), result = std::move(result)]() mutable {
         done(std::move(result));

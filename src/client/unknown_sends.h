@@ -2,11 +2,11 @@
 #ifndef PAIRKV_CLIENT_UNKNOWN_SENDS_H_
 #define PAIRKV_CLIENT_UNKNOWN_SENDS_H_
 
-#include <list>
+#include <memory>
 #include <string>
 #include <string_view>
 
-#include "absl/container/flat_hash_map.h"
+#include "client/client_core.h"
 #include "common/types.h"
 #include "runtime/runtime.h"
 
@@ -23,12 +23,16 @@ class UnknownSends {
   };
 
   // A token is forgotten once it has not been sent for `token_ttl`.
-  UnknownSends(Runtime& runtime, Duration token_ttl) : runtime_(runtime), token_ttl_(token_ttl) {}
+  UnknownSends(Runtime& runtime, Duration token_ttl, std::shared_ptr<UnknownSendTable> table)
+      : runtime_(runtime),
+        token_ttl_(token_ttl),
+        table_(table != nullptr ? std::move(table) : CreateUnknownSendTable()) {}
 
   // Sets `send.unix_time` itself.
   void AddSend(std::string_view token, Send send);
   // Counts as a send of `token`. Returns its oldest request, if a record that it has stored for
-  // `ttl_ms` may expire before `deadline`, and otherwise null.
+  // `ttl_ms` may expire before `deadline`, and otherwise null. The result is valid until the next call.
+  // The request of another client has no `resolve_body`, because only its sender can ask for it.
   const Send* FindExpiringSend(std::string_view token, int64_t ttl_ms, Time deadline);
   // The request that FindExpiringSend returned with `resolve_body` has not applied.
   void RemoveSend(std::string_view token, std::string_view resolve_body);
@@ -37,17 +41,12 @@ class UnknownSends {
   void RemoveToken(std::string_view token);
 
  private:
-  struct TokenSends {
-    std::list<Send> sends;
-    uint32_t idle_tick_count = 0;  // Ticks and not a time, so that a pause forgets no token.
-  };
-
   void RemoveIdleTokens();
 
   Runtime& runtime_;
   const Duration token_ttl_;
-  absl::flat_hash_map<uint64_t, TokenSends> tokens_;  // By the hash of the token.
-  size_t send_count_ = 0;
+  const std::shared_ptr<UnknownSendTable> table_;
+  Send found_send_;
   Timer timer_{runtime_, [this] { RemoveIdleTokens(); }};
 };
 

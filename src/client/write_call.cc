@@ -224,6 +224,7 @@ bool WriteCall::TryOneRoundAttempt() {
 void WriteCall::HandleOutcome(const Reply& reply, size_t failed_index) {
   conflict_index_.reset();
   if (coordinated_.IsQueueTimeout(reply)) {
+    RecordLockConflict();
     conflict_index_ = failed_index;
     return ScheduleRetry(Duration::zero());
   }
@@ -357,6 +358,7 @@ void WriteCall::ConfirmFailure(Result failure) {
 
 void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   context().CountEvent("client_conflicts");
+  RecordLockConflict();
   ConflictBody owner;
   const bool has_body = Decode(reply.body, owner);
   const bool has_owner = has_body && owner.has_owner;

@@ -16,6 +16,8 @@ namespace pairkv {
 class Counters {
  public:
   using Map = std::map<std::string, uint64_t, std::less<>>;
+  using Labels = std::map<std::string, std::string>;
+  using Histograms = std::map<std::pair<std::string, Labels>, DurationHistogram>;
 
   // Returns the counter `name`, in snake_case. The reference stays valid, so a hot path keeps it.
   uint64_t& Get(std::string_view name) {
@@ -26,12 +28,19 @@ class Counters {
   const Map& values() const { return values_; }
 
   // The reference stays valid. /metrics exports the histogram as pairkv_`name`_seconds.
-  DurationHistogram& GetHistogram(const std::string& name) { return histograms_[name]; }
-  const std::map<std::string, DurationHistogram>& histograms() const { return histograms_; }
+  DurationHistogram& GetHistogram(const std::string& name, const Labels& labels = {}) {
+    return histograms_[{name, labels}];
+  }
+  const Histograms& histograms() const { return histograms_; }
+
+  void AddCounters(const Counters& other) {
+    for (const auto& [name, count] : other.values_) Get(name) += count;
+    for (const auto& [key, histogram] : other.histograms_) histograms_[key].AddHistogram(histogram);
+  }
 
  private:
   Map values_;
-  std::map<std::string, DurationHistogram> histograms_;
+  Histograms histograms_;
 };
 
 }  // namespace pairkv

@@ -28,6 +28,11 @@ class DurationHistogram {
     total_duration_ += duration;
   }
 
+  void AddHistogram(const DurationHistogram& other) {
+    for (size_t index = 0; index < kBucketCount; ++index) counts_[index] += other.counts_[index];
+    total_duration_ += other.total_duration_;
+  }
+
   const std::array<uint64_t, kBucketCount>& counts() const { return counts_; }
   Duration total_duration() const { return total_duration_; }
 

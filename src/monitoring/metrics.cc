@@ -51,8 +51,10 @@ void AddProcessMetrics(const Counters& counters, MetricSet& metrics) {
     metrics.Add("events_total", "Events since the process started", static_cast<double>(count),
                 {{"event", name}});
   }
-  for (const auto& [name, histogram] : counters.histograms()) {
-    metrics.AddHistogram(name + "_seconds", histogram);
+  for (const auto& [key, histogram] : counters.histograms()) {
+    MetricSet::Labels labels;
+    for (const auto& [name, value] : key.second) labels.push_back({name, value});
+    metrics.AddHistogram(key.first + "_seconds", histogram, std::move(labels));
   }
   const ProcessUsage usage = ReadOwnUsage();
   metrics.Add("process_cpu_seconds_total", "CPU time", usage.cpu_seconds);
@@ -62,19 +64,21 @@ void AddProcessMetrics(const Counters& counters, MetricSet& metrics) {
 
 }  // namespace
 
-void MetricSet::Add(const std::string& name, const std::string& help, double value, Labels labels) {
+prometheus::MetricFamily& MetricSet::GetFamily(const std::string& name, const std::string& help,
+                                               prometheus::MetricType type) {
   const std::string full_name = "pairkv_" + name;
-  auto family = std::find_if(families_.begin(), families_.end(),
-                             [&](const auto& other) { return other.name == full_name; });
-  if (family == families_.end()) {
-    using prometheus::MetricType;
-    const MetricType type = name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge;
-    family = families_.insert(family, {.name = full_name, .help = help, .type = type});
-  }
-  family->metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+  const auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
+  if (family != families_.end()) return *family;
+  return families_.emplace_back(prometheus::MetricFamily{.name = full_name, .help = help, .type = type});
 }
 
-void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& histogram) {
+void MetricSet::Add(const std::string& name, const std::string& help, double value, Labels labels) {
+  using prometheus::MetricType;
+  GetFamily(name, help, name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge)
+      .metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
+}
+
+void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& histogram, Labels labels) {
   prometheus::ClientMetric::Histogram samples{.sample_sum = ToSeconds(histogram.total_duration())};
   for (size_t index = 0; index < DurationHistogram::kBucketCount; ++index) {
     samples.sample_count += histogram.counts()[index];
@@ -83,10 +87,8 @@ void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& h
         {samples.sample_count, is_last ? std::numeric_limits<double>::infinity()
                                        : ToSeconds(DurationHistogram::GetUpperBound(index))});
   }
-  families_.push_back({.name = "pairkv_" + name,
-                       .help = "See docs/monitoring.md",
-                       .type = prometheus::MetricType::Histogram,
-                       .metric = {{.histogram = std::move(samples)}}});
+  GetFamily(name, "See docs/monitoring.md", prometheus::MetricType::Histogram)
+      .metric.push_back({.label = std::move(labels), .histogram = std::move(samples)});
 }
 
 std::string MetricSet::Serialize() const {
@@ -179,7 +181,9 @@ void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions&
         MetricSet metrics = start_metrics;
         metrics.Add("ready", "1 while /readyz succeeds", process.is_ready() ? 1 : 0);
         process.add_metrics(metrics);
-        AddProcessMetrics(runtime.counters(), metrics);
+        Counters counters = process.get_thread_counters();
+        counters.AddCounters(runtime.counters());
+        AddProcessMetrics(counters, metrics);
         respond({200, metrics.Serialize(), "text/plain; version=0.0.4"});
       },
       server.credentials().metrics_password);

@@ -22,10 +22,13 @@ class MetricSet {
 
   // A `name` that ends in "_total" is a counter, and any other a gauge.
   void Add(const std::string& name, const std::string& help, double value, Labels labels = {});
-  void AddHistogram(const std::string& name, const DurationHistogram& histogram);
+  void AddHistogram(const std::string& name, const DurationHistogram& histogram, Labels labels);
   std::string Serialize() const;
 
  private:
+  prometheus::MetricFamily& GetFamily(const std::string& name, const std::string& help,
+ prometheus::MetricType type);
+
   std::vector<prometheus::MetricFamily> families_;
 };
 
@@ -40,6 +43,8 @@ struct MonitoredProcess {
   std::function<bool()> is_ready;
   std::function<void(MetricSet&)> add_metrics;
   std::function<bool()> is_live = [] { return true; };  // False if only a restart can help.
+  // Returns the sums over the other event loops of the process.
+  std::function<Counters()> get_thread_counters = [] { return Counters(); };
 };
 
 // Adds a route that needs no password, and answers 200 or 503.

@@ -81,6 +81,7 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   bool is_input_blocked() const { return is_input_blocked_; }
   bool is_high_priority() const { return is_high_priority_; }
   bool has_failed() const { return has_failed_; }
+  bool is_closing() const { return !close_reason_.ok(); }
   // Returns the most bytes that the transport should pass at once. The rest stays in the kernel.
   size_t GetInputAllowance() const;
 

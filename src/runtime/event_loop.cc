@@ -126,6 +126,10 @@ class LinuxEventLoop final : public EventLoop {
                              GetHost(address));
   }
 
+  std::unique_ptr<Connection> Attach(DetachedConnection& detached) override {
+    return TlsLayer::WrapAttached(tls_connections_, AttachTcp(socket_context_, detached), detached);
+  }
+
   const TransportTuning& GetTransportTuning() const override { return options_.tuning; }
 
   void PrefetchAddress(const std::string& address) override { resolver_.Prefetch(address); }

@@ -17,6 +17,7 @@
 
 namespace pairkv {
 
+struct DetachedConnection;
 struct TransportTuning;
 
 // Prefetches what the input of one or more connections will touch, so that the cache misses
@@ -83,6 +84,10 @@ class Connection {
   // keepalive, takes longer than `timeout`. A paused process on a reachable host acknowledges
   // until its receive buffer is full.
   virtual void SetDeadPeerTimeout(Duration timeout) = 0;
+  // Takes the socket and the unconsumed input of an accepted connection, for the Runtime::Attach of
+  // another thread. The connection must then be destroyed. Returns null, and changes nothing, if it
+  // has unsent output, is closing or carries datagrams. Not to be called in OnData.
+  virtual std::shared_ptr<DetachedConnection> Detach() { return nullptr; }
 
   // An established connection may be able to carry small writes as datagrams, which changes none of
   // the above; see docs/datagrams.md. Returns the token that the remote end needs, or 0 if it
@@ -144,6 +149,8 @@ class Runtime {
   virtual absl::StatusOr<std::unique_ptr<Listener>> Listen(const std::string& address,
                                                            AcceptCallback on_accept) = 0;
   virtual std::unique_ptr<Connection> Connect(const std::string& address) = 0;
+  // Takes a result of Connection::Detach from a runtime of the same kind.
+  virtual std::unique_ptr<Connection> Attach(DetachedConnection& /*detached*/) { return nullptr; }
   // Looks up the host name of `address` now, so that Connect needs no answer from a name server.
   virtual void PrefetchAddress(const std::string& /*address*/) {}
 

@@ -9,6 +9,7 @@
 #include <algorithm>
 
 #include "runtime/dead_peer_detector.h"
+#include "runtime/detached_connection.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/hybrid_connection.h"
 
@@ -90,6 +91,11 @@ class TcpConnection final : public HybridConnection,
     UpdateInterest();
   }
 
+  TcpConnection(const SocketContext& context, DetachedConnection& detached)
+      : TcpConnection(context, std::move(detached.socket), DescriptorRange::kCommon) {
+    if (!detached.socket_input.empty()) QueueInput(detached.socket_input.view());
+  }
+
   TcpConnection(const SocketContext& context, const std::string& address)
       : HybridConnection(context.connections, context.datagram_sockets),
         context_(context),
@@ -115,6 +121,16 @@ class TcpConnection final : public HybridConnection,
 
   void ShutDownOutput() override {
     if (socket_.is_open()) shutdown(socket_.get(), SHUT_WR);
+  }
+
+  std::shared_ptr<DetachedConnection> Detach() override {
+    if (!is_acceptor_ || is_output_upgraded() || is_closing() || has_peer_closed_ ||
+        send_error_ != 0 || GetUnsentBytes() > 0) {
+      return nullptr;
+    }
+    context_.poller.Unwatch(socket_.get());
+    return std::make_shared<DetachedConnection>(
+        DetachedConnection{std::exchange(socket_, FileDescriptor()), TakeQueuedInput()});
   }
 
   bool HasPeerClosed() const override { return has_peer_closed_; }
@@ -410,6 +426,10 @@ class TcpListener final : public Listener {
 
 std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::string& address) {
   return std::make_unique<TcpConnection>(context, address);
+}
+
+std::unique_ptr<Connection> AttachTcp(const SocketContext& context, DetachedConnection& detached) {
+  return std::make_unique<TcpConnection>(context, detached);
 }
 
 absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context,

@@ -23,6 +23,7 @@ struct SocketContext {
 };
 
 std::unique_ptr<Connection> ConnectTcp(const SocketContext& context, const std::string& address);
+std::unique_ptr<Connection> AttachTcp(const SocketContext& context, DetachedConnection& detached);
 
 // Blocks while it looks up a host name.
 absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context,

@@ -5,6 +5,7 @@
 #include <openssl/x509v3.h>
 
 #include "common/check.h"
+#include "runtime/detached_connection.h"
 
 namespace pairkv {
 namespace {
@@ -88,6 +89,15 @@ class TlsConnection final : public BufferedConnection,
     if (host != nullptr && CreateSession()) StartClientHandshake(*host);
   }
 
+  TlsConnection(ConnectionContext& connections, std::unique_ptr<Connection> transport,
+                DetachedConnection& detached)
+      : TlsConnection(connections, nullptr, std::move(transport), nullptr) {
+    session_ = std::move(detached.tls_session);
+    BIO_set_data(SSL_get_rbio(session_.get()), this);
+    SSL_set_msg_callback_arg(session_.get(), this);
+    if (!detached.decrypted_input.empty()) QueueInput(detached.decrypted_input.view());
+  }
+
   ~TlsConnection() override {
     if (!IsEstablished()) return;
     EncryptOutput(output().size());
@@ -109,6 +119,14 @@ class TlsConnection final : public BufferedConnection,
     ERR_clear_error();
     is_sending_close_notify_ = true;
     transport_->NotifyWhenDrained();
+  }
+  std::shared_ptr<DetachedConnection> Detach() override {
+    if (!IsEstablished() || is_closing() || GetUnsentBytes() > 0) return nullptr;
+    std::shared_ptr<DetachedConnection> detached = transport_->Detach();
+    if (detached == nullptr) return nullptr;
+    detached->tls_session = std::move(session_);
+    detached->decrypted_input = TakeQueuedInput();
+    return detached;
   }
   bool HasPeerClosed() const override { return transport_->HasPeerClosed(); }
   bool IsNearDescriptorLimit() const override { return transport_->IsNearDescriptorLimit(); }
@@ -402,6 +420,13 @@ std::unique_ptr<Connection> TlsLayer::WrapOutgoing(ConnectionContext& connection
                                                    const std::string& host) const {
   if (!encrypts_outgoing_) return transport;
   return std::make_unique<TlsConnection>(connections, context_.get(), std::move(transport), &host);
+}
+
+std::unique_ptr<Connection> TlsLayer::WrapAttached(ConnectionContext& connections,
+                                                   std::unique_ptr<Connection> transport,
+                                                   DetachedConnection& detached) {
+  if (detached.tls_session == nullptr) return transport;
+  return std::make_unique<TlsConnection>(connections, std::move(transport), detached);
 }
 
 std::unique_ptr<Connection> TlsLayer::WrapAccepted(ConnectionContext& connections,

@@ -26,6 +26,10 @@ class TlsLayer {
                                            const std::string& host) const;
   std::unique_ptr<Connection> WrapAccepted(ConnectionContext& connections,
                                            std::unique_ptr<Connection> transport) const;
+  // Continues the TLS session of `detached`, if it has one.
+  static std::unique_ptr<Connection> WrapAttached(ConnectionContext& connections,
+                                                  std::unique_ptr<Connection> transport,
+                                                  DetachedConnection& detached);
 
  private:
   std::shared_ptr<SSL_CTX> context_;
