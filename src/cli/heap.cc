@@ -133,7 +133,6 @@ void pairkv::LimitThreadStacks() {
 
 size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
   if (ReadOwnUsage().rss_bytes < min_resident_bytes) return 0;
-  constexpr size_t kCodeAndStackBytes = size_t{32} << 20U;
   size_t byte_count = kCodeAndStackBytes;
   const auto add_page = [](const mi_heap_t* /*heap*/, const mi_heap_area_t* area, void* /*block*/,
                            size_t /*block_bytes*/, void* total) {

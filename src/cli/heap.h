@@ -15,7 +15,9 @@ void EnableHugePages();
 // a build with a sanitizer.
 void LimitThreadStacks();
 
-// A ProcessMemoryMeter for the calling thread's heap. Returns 0 under a sanitizer.
+inline constexpr size_t kCodeAndStackBytes = size_t{32} << 20U;
+
+// A ProcessMemoryMeter for the calling thread's heap, plus kCodeAndStackBytes. Returns 0 under a sanitizer.
 size_t MeasureProcessMemory(size_t min_resident_bytes);
 
 }  // namespace pairkv

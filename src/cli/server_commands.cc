@@ -82,6 +82,12 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
           "How long a RESP command waits for an outage to end; keep it below the clients' timeout")
       ->check(CLI::Range(500, 2500))
       ->default_str(std::to_string(ToMilliseconds(flags.resp.reply_timeout)));
+  command
+      .add_option_function<uint32_t>(
+          "--slow-log-ms",
+          [&flags](uint32_t count) { flags.resp.slow_threshold = std::chrono::milliseconds(count); },
+          "SLOWLOG lists the RESP requests that take at least this long")
+      ->default_str(std::to_string(ToMilliseconds(flags.resp.slow_threshold)));
   command.add_flag("--order-by-key", flags.resp.order_by_key,
                    "By default, order a connection's commands only where they share a key");
   command
@@ -219,6 +225,11 @@ void AddGatewayCommand(CLI::App& app, int& exit_code) {
       command.add_option("--dir", flags.cluster_directory, "Take the seeds from this cluster");
   AddAddressList(command, "--seeds", flags.seeds, "The native port of some nodes")
       ->excludes(directory);
+  command
+      .add_option("--threads", flags.max_thread_count,
+                  "The most event loops; each starts when the earlier ones are saturated")
+      ->check(CLI::Range(1, 1024))
+      ->default_str("the usable cores");
   AddFrontEndFlags(command, flags.front_end);
   AddServerFlags(command, flags.server);
 }

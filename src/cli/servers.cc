@@ -6,6 +6,7 @@
 #include <asio/ip/host_name.hpp>
 
 #include "backup/stored_map.h"
+#include "cli/gateway_threads.h"
 #include "cli/heap.h"
 #include "cli/memory_holder.h"
 #include "cli/password_reloader.h"
@@ -36,10 +37,7 @@ absl::StatusOr<std::unique_ptr<EventLoop>> StartProcess(const std::string& name,
   spdlog::set_default_logger(spdlog::stderr_logger_mt(name));
   spdlog::set_level(spdlog::level::from_str(flags.log_level));
   SetCheckContext(name);
-  EventLoopOptions options = flags.loop;
-  options.max_poll_interval = Duration::zero();
-  options.tls = flags.security.tls;
-  absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::Create(options);
+  absl::StatusOr<std::unique_ptr<EventLoop>> loop = EventLoop::Create(flags.GetLoopOptions());
   if (absl::IsInvalidArgument(loop.status())) return MarkUsageError(loop.status());
   if (loop.ok()) (*loop)->StopOnSignals();
   return loop;
@@ -81,35 +79,9 @@ void ShutDownServer(EventLoop& loop, Server& server, Duration timeout) {
   *is_waiting = false;
 }
 
-struct FrontEnd {
-  std::unique_ptr<ClientCore> client;
-  std::unique_ptr<RespServer> server;  // Destroyed first.
-  bool is_stopping = false;
-
-  void ShutDown(EventLoop& loop) {
-    is_stopping = true;
-    if (server != nullptr) ShutDownServer(loop, *server, kFrontEndShutdownTimeout);
-  }
-
-  void AddMetrics(MetricSet& metrics) const {
-    if (server == nullptr) return;
-    metrics.Add("resp_connections", "Open RESP connections",
-                static_cast<double>(server->GetConnectionCount()));
-  }
-};
-
-absl::StatusOr<FrontEnd> StartFrontEnd(EventLoop& loop, const FrontEndFlags& flags,
-                                       const Credentials& credentials,
-                                       std::vector<std::string> seeds) {
-  if (flags.resp.listen_address.empty()) return FrontEnd{};
-  auto client = ClientCore::Create(
-      loop, {.seed_addresses = std::move(seeds),
-             .password = credentials.application_password,
-             .token_retention = std::chrono::seconds(flags.token_retention_seconds)});
-  RespOptions options = flags.resp;
-  options.credentials = credentials;
-  PAIRKV_TRY_VALUE(server, RespServer::Start(loop, *client, std::move(options)));
-  return FrontEnd{std::move(client), std::move(server)};
+void ShutDownFrontEnd(EventLoop& loop, FrontEnd& front_end) {
+  front_end.is_stopping = true;
+  if (front_end.server != nullptr) ShutDownServer(loop, *front_end.server, kFrontEndShutdownTimeout);
 }
 
 // Sets the node's memory limit, and keeps the largest buffers in proportion to it.
@@ -186,7 +158,7 @@ absl::Status RunNode(const NodeFlags& flags) {
                                      }));
   const StoredMapWriter map_writer(*loop, node->GetMap(), flags.data_directory,
                                    disk_origin.files_id);
-  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {address}));
+  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {.seed_addresses = {address}}));
   HttpServer http(*loop, credentials);
   const auto is_ready = [&] { return !front_end.is_stopping && node->GetStatus().is_ready; };
   AddProbeRoute(http, "/readyz/replicated", "not ready, or a bucket lacks its second copy",
@@ -202,7 +174,7 @@ absl::Status RunNode(const NodeFlags& flags) {
                        .is_live = [&] { return !node->HasDiskFailed(); }});
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   // The front end goes first, because it is a client of this node.
-  if (fatal_error.ok()) front_end.ShutDown(*loop);
+  if (fatal_error.ok()) ShutDownFrontEnd(*loop, front_end);
   if (fatal_error.ok()) ShutDownServer(*loop, *node, kNodeShutdownTimeout);
   const bool is_registered = node->GetStatus().member.incarnation != 0;
   if (!is_registered && !fatal_error.ok()) return fatal_error;
@@ -284,15 +256,8 @@ absl::Status RunGateway(const GatewayFlags& flags) {
         fmt::format("no node runs from {}", flags.cluster_directory));
   }
   PAIRKV_TRY_VALUE(loop, StartProcess("gateway", flags.server));
-  MemoryPool& pool = loop->memory_pool();
-  pool.set_limit_bytes(ReadDefaultMemoryLimit(/*machine_node_count=*/1));
-  Timer memory_timer(*loop, [&] {
-    pool.RecordProcessBytes(MeasureProcessMemory(pool.limit_bytes() / 2));
-    memory_timer.Start(ComputeMeasurementInterval(pool.limit_bytes()));
-  });
-  memory_timer.Defer();
-  PAIRKV_TRY_VALUE(front_end,
-                   StartFrontEnd(*loop, flags.front_end, credentials, connection.seed_addresses));
+  GatewayThreads threads(*loop, flags, credentials, connection.seed_addresses);
+  PAIRKV_TRY_VALUE(front_end, threads.StartFirstFrontEnd());
   // Without this a wrong password would only show as failing commands.
   absl::Status fatal_error;
   front_end.client->WaitForMap([&](const absl::Status& status) {
@@ -307,7 +272,8 @@ absl::Status RunGateway(const GatewayFlags& flags) {
       http, *loop, security.tls,
       {.is_ready =
            [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
-       .add_metrics = [&](MetricSet& metrics) { front_end.AddMetrics(metrics); }});
+       .add_metrics = [&](MetricSet& metrics) { front_end.AddMetrics(metrics); },
+ .get_thread_counters = [&] { return threads.SumCounters(); }});
   const bool is_registered = !flags.cluster_directory.empty() && !credentials.empty();
   if (is_registered) {
     if (const absl::Status status = RegisterGateway(flags.cluster_directory); !status.ok()) {
@@ -316,7 +282,7 @@ absl::Status RunGateway(const GatewayFlags& flags) {
   }
   PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
   if (is_registered) UnregisterGateway(flags.cluster_directory);
-  front_end.ShutDown(*loop);
+  ShutDownFrontEnd(*loop, front_end);
   return fatal_error;
 }
 

@@ -5,11 +5,10 @@
 #include <string>
 #include <vector>
 
-#include "client/client_core.h"
+#include "cli/front_end.h"
 #include "cluster/security_options.h"
 #include "controller/controller.h"
 #include "node/node.h"
-#include "resp/resp_server.h"
 #include "runtime/etcd_store.h"
 
 namespace pairkv {
@@ -20,11 +19,13 @@ struct ServerFlags {
   std::string http_address;  // Empty for no HTTP port.
   std::string log_level = "info";
   uint32_t stall_log_ms = 20;
-};
 
-struct FrontEndFlags {
-  RespOptions resp;  // An empty listen_address turns the front end off.
-  uint32_t token_retention_seconds = 600;
+  EventLoopOptions GetLoopOptions() const {
+    EventLoopOptions options = loop;
+    options.max_poll_interval = Duration::zero();
+    options.tls = security.tls;
+    return options;
+  }
 };
 
 struct NodeFlags {
@@ -50,6 +51,7 @@ struct GatewayFlags {
   FrontEndFlags front_end;
   std::string cluster_directory;
   std::vector<std::string> seeds;
+  size_t max_thread_count = 0;  // 0 for the cores that the process may use.
 };
 
 absl::Status RunNode(const NodeFlags& flags);

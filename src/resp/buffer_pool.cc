@@ -9,12 +9,18 @@ namespace {
 // of the MemoryPool stays free for the replies of those calls, and for the rest of a node.
 constexpr size_t kFreeMemoryDivisor = 4;
 constexpr size_t kMinLimitBytes = size_t{16} << 20U;
+// A write to the shared sum for each request would move its cache line between the cores.
+constexpr size_t kMaxUnpublishedBytes = size_t{128} << 10U;
 
 }  // namespace
 
 void BufferPool::ChangeBytes(size_t old_byte_count, size_t new_byte_count) {
-  account_.RemoveBytes(old_byte_count);
-  account_.AddBytes(new_byte_count);
+  own_bytes_ += new_byte_count - old_byte_count;
+  if (own_bytes_ > published_bytes_ + kMaxUnpublishedBytes ||
+      own_bytes_ + kMaxUnpublishedBytes < published_bytes_) {
+    group_bytes_ += own_bytes_ - std::exchange(published_bytes_, own_bytes_);
+  }
+  account_.SetBytes(group_bytes_.load(std::memory_order_relaxed) - published_bytes_ + own_bytes_);
   const size_t share_bytes =
       (account_.pool().GetFreeBytes() + account_.byte_count()) / kFreeMemoryDivisor;
   limit_bytes_ = std::min(std::max(share_bytes, kMinLimitBytes), options_.max_buffer_bytes);

@@ -1,8 +1,9 @@
-// The bytes that all connections of one server hold, and which further replies fit beside them.
+// The bytes that all connections of one process hold, and which further replies fit beside them.
 #ifndef PAIRKV_RESP_BUFFER_POOL_H_
 #define PAIRKV_RESP_BUFFER_POOL_H_
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
 #include "resp/resp_server.h"
@@ -19,9 +20,11 @@ inline constexpr size_t kMaxSmallReplyBytes = size_t{64} << 10U;
 // applied writes. So the limit is enforced before a reply enters the output.
 class BufferPool {
  public:
-  BufferPool(Runtime& runtime, const RespOptions& options)
-      : options_(options), account_(runtime.memory_pool()) {}
+  // `group_bytes` is the sum over all servers of the process, which share the limit.
+  BufferPool(Runtime& runtime, const RespOptions& options, std::atomic<size_t>& group_bytes)
+      : options_(options), group_bytes_(group_bytes), account_(runtime.memory_pool()) {}
 
+  // Also takes note of the changes in the other servers.
   void ChangeBytes(size_t old_byte_count, size_t new_byte_count);
 
   // RespOptions::max_buffer_bytes, or less if the MemoryPool has little free memory.
@@ -53,7 +56,10 @@ class BufferPool {
   size_t GetExtendedLimitBytes() const;
 
   const RespOptions& options_;
-  MemoryAccount account_;
+  std::atomic<size_t>& group_bytes_;
+  size_t own_bytes_ = 0;
+  size_t published_bytes_ = 0;  // This server's part of `group_bytes_`.
+  MemoryAccount account_;       // Has the bytes of all servers.
   size_t limit_bytes_ = options_.max_buffer_bytes;
   size_t shortage_bytes_ = 0;
 };

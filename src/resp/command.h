@@ -13,6 +13,7 @@
 #include "resp/buffer_pool.h"
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
+#include "resp/latency_recorder.h"
 #include "resp/reply_budget.h"
 #include "resp/reservation_credits.h"
 #include "resp/resp_server.h"
@@ -93,12 +94,15 @@ struct ServerState {
   Runtime& runtime;
   ClientCore& client;
   RespOptions options;
+  ServerGroup& group;
+  size_t member_index = 0;
   Time start_time{};
   commands::CommandTable<CommandSpec> table{ListCommands()};
   std::map<uint64_t, const SessionState*> sessions;
   GroupScheduler group_scheduler{runtime, client, options.tuning.stall_timeout};
   ReplyBudget reply_budget{runtime, options.tuning};
-  BufferPool buffers{runtime, options};
+  BufferPool buffers{runtime, options, group.buffered_bytes()};
+  LatencyRecorder latencies{runtime, group.slow_log(), options.slow_threshold};
   script::ScriptEngine script_compiler;  // Only checks the syntax. Nodes run the scripts.
   ScriptThrottle compile_throttle;
   ReservationCredits reservation_credits;
@@ -106,14 +110,14 @@ struct ServerState {
   uint64_t& shed_count = runtime.counters().Get("resp_overload_refusals");
   const DurationHistogram& iterations = runtime.counters().GetHistogram("event_loop_iteration");
   bool is_stopping = false;
-  uint64_t command_count = 0;
+  uint64_t command_count = 0;  // That ServerGroup::command_count lacks.
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 
   bool NeedsSuspectBucket(const Plan& plan) const;
   // Returns each connection's equal share of `buffers`.
   size_t GetBufferShare() const {
-    return buffers.limit_bytes() / std::max<size_t>(sessions.size(), 1);
+    return buffers.limit_bytes() / std::max<size_t>(group.GetConnectionCount(), 1);
   }
   // Returns the content of `scratch`, and clears it.
   std::string TakeScratch();

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 
+#include "resp/client_list.h"
 #include "resp/command.h"
 #include "resp/errors.h"
 #include "resp/interpreter.h"
@@ -41,19 +42,6 @@ bool SetClientAttribute(CommandContext& context, size_t index, std::string& attr
   }
   attribute = text;
   return true;
-}
-
-// It has only fields of Redis, because go-redis refuses others, and all that redis-py converts.
-std::string DescribeSession(const SessionState& session, Time now) {
-  const auto count_seconds = [now](Time start) { return ToMilliseconds(now - start) / 1000; };
-  return fmt::format(
-      "id={} addr=?:0 laddr=?:0 fd=-1 name={} age={} idle={} flags={} db=0 sub=0 psub=0 ssub=0 "
-      "multi={} qbuf=0 qbuf-free=0 argv-mem=0 multi-mem=0 obl=0 oll=0 omem=0 tot-mem=0 events=r "
-      "cmd=NULL user=default redir=-1 resp={} lib-name={} lib-ver={}\n",
-      session.id, session.name, count_seconds(session.start_time),
-      count_seconds(session.last_command_time), session.transaction ? 'x' : 'N',
-      session.transaction ? static_cast<int>(session.transaction->steps.size()) : -1,
-      static_cast<int>(session.protocol), session.library_name, session.library_version);
 }
 
 void WriteHelloReply(const SessionState& session, ReplyWriter& reply) {
@@ -127,11 +115,7 @@ void HandleClientList(CommandContext& context) {
   if (context.session.role < Role::kAdmin) {
     return context.Fail("NOPERM CLIENT LIST needs the admin password");
   }
-  std::string text;
-  for (const auto& [id, session] : context.server.sessions) {
-    text += DescribeSession(*session, context.server.runtime.GetTime());
-  }
-  context.reply.WriteVerbatimText(text);
+  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.command_name = context.name});
 }
 
 void HandleClient(CommandContext& context) {

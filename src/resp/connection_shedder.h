@@ -26,6 +26,10 @@ class ConnectionShedder {
   bool TryRefuseWaitingTask(const QueuedTask& queued);
   std::string_view GetRefusalReply() const;
 
+  uint8_t unprompted_count() const { return unprompted_count_; }
+  // For a connection that another server has had.
+  void set_unprompted_count(uint8_t count) { unprompted_count_ = count; }
+
   // May set QueuedTask::is_refused.
   void OnTaskQueued(QueuedTask& queued);
   void OnTaskEnded(const QueuedTask& queued);

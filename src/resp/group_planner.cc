@@ -92,6 +92,7 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
     // A task never waits for a key that only a later one uses.
     limits.task_count = keys.unclaimed_plan_count();
     if (limits.task_count > 0) return PlanGroup(first, read_mode, limits);
+    has_waited_ = true;
     // A late task would get its timeout again after the wait.
     const bool has_time = limits.timeout >= tuning_.late_call_timeout + tuning_.stall_timeout;
     return has_time && waiter_.TryWait(keys) ? Choice(WaitForKeys{}) : RunAlone{};

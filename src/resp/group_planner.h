@@ -32,6 +32,8 @@ class GroupPlanner {
   // `first` is the queue's startable task. A group reads at most `max_value_count` values.
   Choice PlanCall(QueuedTask& first, Duration timeout, size_t max_value_count);
   bool is_waiting() const { return waiter_.is_waiting(); }
+  // Returns whether a group has met the keys of another connection since the previous call.
+  bool TakeHasWaited() { return std::exchange(has_waited_, false); }
 
   void RecordCommit(const Batch& batch);
   // Arranges how the tasks of a RunGroup that did not apply run again.
@@ -55,6 +57,7 @@ class GroupPlanner {
   TaskQueue& queue_;
   GroupScheduler::Waiter waiter_;
   size_t max_task_count_ = server_.options.max_merged_command_count;
+  bool has_waited_ = false;
   size_t hot_conflict_count_ = 0;  // Since the last commit of a group.
 };
 

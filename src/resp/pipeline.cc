@@ -5,6 +5,7 @@
 
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "resp/client_list.h"
 #include "resp/output_monitor.h"
 
 namespace pairkv::resp {
@@ -28,9 +29,10 @@ size_t EstimateReplyBytes(Results results) {
 
 }  // namespace
 
-Pipeline::Pipeline(ServerState& server, Connection& connection, Callback on_progress,
+Pipeline::Pipeline(ServerState& server, const SessionState& session, Connection& connection, Callback on_progress,
                    Callback on_large_reply)
     : server_(server),
+      session_(session),
       connection_(connection),
       on_progress_(std::move(on_progress)),
       on_large_reply_(std::move(on_large_reply)) {}
@@ -192,21 +194,25 @@ void Pipeline::HandleBudgetTimeout() {
 
 void Pipeline::StartQuery(QueuedTask& queued, Duration timeout) {
   queue_.BeginCall({&queued});
-  keyspace_reader_ =
-      KeyspaceReader::Start(server_, std::move(*queued.task.query), timeout,
-                            [this, &queued](std::string encoded_reply, bool has_timed_out) {
-                              queue_.EndCall({&queued});
-                              if (has_timed_out) deadlines_.RecordTimeout(queued, queue_);
-                              if (server_.buffers.HasReadReplySpace(encoded_reply.size())) {
-                                FinishTask(queued, std::move(encoded_reply));
-                                on_large_reply_();
-                              } else {
-                                server_.buffers.RecordShortage(encoded_reply.size());
-                                FailTask(queued, {.outcome = Outcome::kUnavailable});
-                              }
-                              keyspace_reader_.reset();
-                              on_progress_();
-                            });
+  queued.trace.RecordCallStart(server_.runtime.GetTime());
+  auto done = [this, &queued](std::string encoded_reply, bool has_timed_out) {
+    queue_.EndCall({&queued});
+    if (has_timed_out) deadlines_.RecordTimeout(queued, queue_);
+    if (server_.buffers.HasReadReplySpace(encoded_reply.size())) {
+      FinishTask(queued, has_timed_out ? Outcome::kUnavailable : Outcome::kCommitted,
+                 std::move(encoded_reply));
+      on_large_reply_();
+    } else {
+      server_.buffers.RecordShortage(encoded_reply.size());
+      FailTask(queued, {.outcome = Outcome::kUnavailable});
+    }
+    running_query_.reset();
+    on_progress_();
+  };
+  KeyspaceQuery& query = *queued.task.query;
+  running_query_ = query.command_name == "client"
+                       ? StartClientList(server_, queued.task.protocol, done)
+                       : KeyspaceReader::Start(server_, query, timeout, done);
 }
 
 void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
@@ -252,7 +258,9 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
   bool may_write = false;
   size_t value_count = 0;
-  for (const QueuedTask* queued : call.batch) {
+  const Time now = server_.runtime.GetTime();
+  for (QueuedTask* queued : call.batch) {
+    queued->trace.RecordCallStart(now);
     const Plan& plan = queued->task.plan;
     value_count += plan.value_count;
     is_repeatable_ &= !plan.watch_list && (!plan.has_writes || !plan.token.empty());
@@ -266,7 +274,7 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
     call.batch[0]->pending_write_count = std::make_shared<size_t>(0);
     call.options.pending_write_counts = {call.batch[0]->pending_write_count};
   }
-  call.batch[0]->call_time = server_.runtime.GetTime();
+  call.batch[0]->call_time = now;
   call.options.age = call.batch[0]->call_time - call.batch[0]->task.receive_time;
   call.options.max_age = call.batch[0]->call_time - call.batch[0]->task.socket_time;
   const size_t charged_value_count = call.batch[0]->is_outside_budget ? 0 : value_count;
@@ -303,6 +311,7 @@ void Pipeline::FilterFields(QueuedTask& queued, Result result) {
 
 void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_final) {
   queue_.EndCall(batch);
+  for (QueuedTask* queued : batch) queued->trace.RecordCallEnd(result);
   on_progress_();
   if (batch[0]->task.plan.looks_up_token) return FailTask(*batch[0], result);
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
@@ -383,7 +392,7 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   }
   ReplyWriter writer(output, queued.task.protocol);
   WriteCommittedReply(plan, results, writer);
-  FinishTask(queued, server_.TakeScratch());
+  FinishTask(queued, Outcome::kCommitted, server_.TakeScratch());
 }
 
 void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
@@ -404,11 +413,12 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   } else {
     WriteFailedReply(plan, result, writer);
   }
-  FinishTask(queued, server_.TakeScratch());
+  FinishTask(queued, result.outcome, server_.TakeScratch());
   on_progress_();
 }
 
-void Pipeline::FinishTask(QueuedTask& queued, std::string encoded_reply) {
+void Pipeline::FinishTask(QueuedTask& queued, Outcome outcome, std::string encoded_reply) {
+  server_.latencies.RecordTask(queued, outcome, session_.name);
   shedder_.OnTaskEnded(queued);
   queue_.FinishTask(queued, std::move(encoded_reply));
 }

@@ -20,7 +20,7 @@ class Pipeline {
  public:
   // `on_progress` reports that FlushReplies or StartTasks may have work; it must not call them.
   // `on_large_reply` must add the connection's new bytes to the BufferPool at once.
-  Pipeline(ServerState& server, Connection& connection, Callback on_progress,
+  Pipeline(ServerState& server, const SessionState& session, Connection& connection, Callback on_progress,
            Callback on_large_reply);
 
   void AddTask(Task task, Time arrival_time);
@@ -36,6 +36,8 @@ class Pipeline {
   // True until a write without a token, or a WATCH, has started, or a block is answered in parts.
   // Until then a client may repeat any of the commands on a new connection.
   bool is_repeatable() const { return is_repeatable_; }
+  void set_repeatable(bool is_repeatable) { is_repeatable_ = is_repeatable; }
+  GroupPlanner& planner() { return planner_; }
   UnknownWrites& unknown_writes() { return unknown_writes_; }
   ConnectionShedder& shedder() { return shedder_; }
   bool empty() const { return queue_.empty(); }
@@ -67,9 +69,10 @@ class Pipeline {
   void CommitBatch(const Batch& batch, Results results);
   void CommitTask(QueuedTask& queued, Results results);
   void FailTask(QueuedTask& queued, const Result& result);
-  void FinishTask(QueuedTask& queued, std::string encoded_reply);
+  void FinishTask(QueuedTask& queued, Outcome outcome, std::string encoded_reply);
 
   ServerState& server_;
+  const SessionState& session_;
   Connection& connection_;
   Callback on_progress_;
   Callback on_large_reply_;
@@ -89,7 +92,7 @@ class Pipeline {
   UnknownWrites unknown_writes_{server_.runtime, 2 * server_.options.reply_timeout};
   bool is_repeatable_ = true;
   bool is_inside_block_ = false;  // Of the latest task.
-  std::shared_ptr<KeyspaceReader> keyspace_reader_;
+  std::shared_ptr<void> running_query_;
   // Callbacks hold a weak pointer to it.
   std::shared_ptr<Pipeline*> self_ = std::make_shared<Pipeline*>(this);
 };

@@ -12,6 +12,7 @@
 #include "policy/load_shedder.h"
 #include "protocol/credentials.h"
 #include "resp/script_cache.h"
+#include "resp/server_group.h"
 #include "runtime/runtime.h"
 
 namespace pairkv {
@@ -45,10 +46,12 @@ struct RespOptions {
   // TXN.NORETRY writer can then conflict with a mere reader; turn it on if all writers retry. See
   // journal/unlocked-reads.md.
   bool merge_reads_with_writes = false;
+  // SLOWLOG lists the requests that take at least this long.
+  Duration slow_threshold = std::chrono::milliseconds(20);
   RespTuning tuning;
+  SheddingTuning shedding;
   // Shared by the copies of these options.
   std::shared_ptr<resp::ScriptCache> script_cache = std::make_shared<resp::ScriptCache>();
-  SheddingTuning shedding;
 
   bool HasTokenlessKeys() const { return !requires_tokens || !tokenless_prefixes.empty(); }
   bool IsTokenlessKey(std::string_view key) const {
@@ -58,13 +61,20 @@ struct RespOptions {
   }
 };
 
+// For one of several servers in a process.
+struct RespMembership {
+  std::shared_ptr<resp::ServerGroup> group = std::make_shared<resp::ServerGroup>();
+  resp::ServerGroup::PostFunction post;  // To the thread of the server's runtime.
+};
+
 class RespServer {
  public:
-  // Listens at once. `runtime` and `client` outlive the server.
+  // The first server of a group listens at once. `runtime` and `client` outlive the server.
   static absl::StatusOr<std::unique_ptr<RespServer>> Start(Runtime& runtime, ClientCore& client,
-                                                           RespOptions options);
+                                                           RespOptions options, RespMembership membership = {});
   virtual ~RespServer() = default;
 
+  // The next two are for the first server, and cover its whole group.
   // Stops listening, and starts no further command. Calls `on_stopped` once every client has the
   // replies of its started commands and is disconnected, which one that reads nothing prevents.
   virtual void BeginShutdown(Callback on_stopped) = 0;

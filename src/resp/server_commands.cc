@@ -22,14 +22,14 @@ std::vector<NamedText> BuildInfoSections(const ServerState& server) {
                              "tcp_port:{}\r\nuptime_in_seconds:{}\r\n",
                              kCompatibleRedisVersion, address.substr(address.rfind(':') + 1),
                              ToMilliseconds(server.runtime.GetTime() - server.start_time) / 1000)},
-      {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", server.sessions.size(),
+      {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", server.group.GetConnectionCount(),
                               server.options.max_connection_count)},
       {"Persistence", "loading:0\r\n"},
-      {"Stats", fmt::format("total_commands_processed:{}\r\n", server.command_count)},
+      {"Stats", fmt::format("total_commands_processed:{}\r\n", server.group.command_count() + server.command_count)},
       {"Replication", "role:master\r\n"},
       {"Cluster", "cluster_enabled:0\r\n"},
       {"Pairkv",
-       fmt::format("bucket_count:{}\r\nmap_version:{}\r\n", map.bucket_count(), map.version())},
+       fmt::format("bucket_count:{}\r\nmap_version:{}\r\nthread_count:{}\r\n", map.bucket_count(), map.version(), server.group.GetMemberCount())},
   };
 }
 
@@ -62,6 +62,8 @@ void HandleConfig(CommandContext& context) {
       {"maxmemory-policy", "noeviction"},
       {"proto-max-bulk-len", std::to_string(kMaxValueBytes)},
       {"save", ""},
+      {"slowlog-log-slower-than", std::to_string(context.server.options.slow_threshold.count())},
+      {"slowlog-max-len", std::to_string(SlowLog::kMaxEntryCount)},
       {"timeout", "0"},
   };
   std::vector<NamedText> matches;
@@ -136,14 +138,46 @@ void HandleTime(CommandContext& context) {
   context.reply.WriteString(std::to_string(unix_time_ms % 1000 * 1000));
 }
 
+void WriteSlowEntry(const SlowLog::Entry& entry, ReplyWriter& reply) {
+  reply.WriteArrayHeader(6);
+  reply.WriteInteger(entry.id);
+  reply.WriteInteger(entry.unix_time_ms / 1000);
+  reply.WriteInteger(entry.duration.count());
+  reply.WriteArrayHeader(entry.words.size());
+  for (const std::string& word : entry.words) reply.WriteString(word);
+  reply.WriteString("?:0");  // The address, as in CLIENT LIST.
+  reply.WriteString(entry.client_name);
+}
+
+void HandleSlowlog(CommandContext& context) {
+  constexpr int64_t kDefaultEntryCount = 10;
+  SlowLog& slow_log = context.server.group.slow_log();
+  const size_t argument_count = context.arguments.size();
+  if (context.IsArgument(1, "get") && argument_count <= 3) {
+    const int64_t count = argument_count == 3 ? context.ReadInteger(2) : kDefaultEntryCount;
+    if (count < -1) return context.Fail("ERR count should be greater than or equal to -1");
+    std::deque<SlowLog::Entry> entries = slow_log.CopyEntries();
+    if (count >= 0 && count < std::ssize(entries)) entries.resize(static_cast<size_t>(count));
+    context.reply.WriteArrayHeader(entries.size());
+    for (const SlowLog::Entry& entry : entries) WriteSlowEntry(entry, context.reply);
+  } else if (context.IsArgument(1, "len") && argument_count == 2) {
+    context.reply.WriteInteger(std::ssize(slow_log.CopyEntries()));
+  } else if (context.IsArgument(1, "reset") && argument_count == 2) {
+    slow_log.Clear();
+    context.reply.WriteOk();
+  } else {
+    context.FailSubcommand();
+  }
+}
+
 void HandleScan(CommandContext& context) {
   const uint64_t cursor = ReadScanCursor(context, 1);
   context.task.query = std::make_unique<KeyspaceQuery>(
-      KeyspaceQuery{.cursor = cursor, .options = ReadScanOptions(context, 1)});
+      KeyspaceQuery{.command_name = context.name, .cursor = cursor, .options = ReadScanOptions(context, 1)});
 }
 
 void HandleDbsize(CommandContext& context) {
-  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.is_count = true});
+  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.command_name = context.name, .is_count = true});
 }
 
 constexpr auto kServerCommands = std::to_array<CommandSpec>({
@@ -151,6 +185,7 @@ constexpr auto kServerCommands = std::to_array<CommandSpec>({
     {"config", HandleConfig, -2},
     {"command", HandleCommand, -1},
     {"time", HandleTime, 1},
+    {"slowlog", HandleSlowlog, -2, kNotInMulti},
     {"scan", HandleScan, -2, kReadOnlyCommand | kNotInMulti},
     {"dbsize", HandleDbsize, 1, kReadOnlyCommand | kNotInMulti},
 });

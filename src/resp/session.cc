@@ -21,23 +21,28 @@ constexpr Duration kDeadPeerTimeout = std::chrono::minutes(5);
 
 }  // namespace
 
-Session::Session(ServerState& server, Owner& owner, uint64_t id,
+Session::Session(ServerState& server, Owner& owner, MovedSession origin,
                  std::unique_ptr<Connection> connection)
     : server_(server),
       owner_(owner),
       connection_(std::move(connection)),
-      state_(CreateSessionState(server, id)),
+      state_(std::move(origin.state)),
+      ticket_(std::move(origin.ticket)),
       pipeline_(
-          server, *connection_, [this] { progress_timer_.Defer(); },
+          server, state_, *connection_, [this] { progress_timer_.Defer(); },
           [this] { UpdateBufferedBytes(); }),
+      input_times_(std::move(origin.input_times)),
       authentication_timer_(server.runtime, [this] {
         server_.runtime.counters().Increment("resp_authentication_timeouts");
         EndSession();
       }) {
-  server_.sessions[id] = &state_;
+  server_.sessions[state_.id] = &state_;
+  pipeline_.set_repeatable(origin.is_repeatable);
+  pipeline_.shedder().set_unprompted_count(origin.unprompted_count);
   connection_->SetHandler(this);
   connection_->SetAwaitingAuthentication(true);
   connection_->SetDeadPeerTimeout(kDeadPeerTimeout);
+  RecheckPassword();
   ContinueWork();
 }
 
@@ -95,7 +100,7 @@ size_t Session::OnData(std::string_view input) {
   } else if (end != ParseEnd::kNeedsInput) {
     is_reading_paused_ = true;
     connection_->SetReadingPaused(true);
-    input_times_.RecordReadingPaused(true, server_.runtime.GetTime());
+    if (end == ParseEnd::kPipelineFull || end == ParseEnd::kOutputFull) RecordBackPressure(true);
   }
   return input_bytes - input.size();
 }
@@ -106,6 +111,7 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
   for (size_t count = 1; !is_input_finished_ && !input.empty(); ++count) {
     if (!refused_commands_ && IsOutputFull()) return ParseEnd::kOutputFull;
     if (!refused_commands_ && pipeline_.IsFull()) return ParseEnd::kPipelineFull;
+    if (IsPausedForMove()) return ParseEnd::kMoving;
     const bool follows_long_command =
         count > 1 && parser_.arguments().size() > kCommandCountPerYieldCheck;
     if ((count % kCommandCountPerYieldCheck == 0 || follows_long_command) &&
@@ -118,6 +124,7 @@ Session::ParseEnd Session::ParseCommands(std::string_view& input) {
       event == CommandParser::Event::kMalformed ? refused_commands_->AddMalformedInput()
                                                 : refused_commands_->AddCommand(parser_.has_name());
     } else if (event == CommandParser::Event::kCommand) {
+      ++command_count_;
       Task task = InterpretCommand(server_, state_, parser_.arguments());
       task.receive_time =
           backlog_.empty() ? server_.runtime.GetTime() : input_times_.TakeReceiveTime(input.size());
@@ -201,6 +208,7 @@ void Session::OnClosed(const absl::Status& reason) {
 }
 
 void Session::ContinueWork() {
+  if (has_moved_) return;
   pipeline_.FlushReplies();
   output_monitor_.UpdateState();
   if (!is_backlog_parsed_) ParseBacklog();
@@ -222,17 +230,62 @@ void Session::ContinueWork() {
     connection_->SetAwaitingAuthentication(false);
   }
   UpdateBufferedBytes();
-  ContinueClose(is_output_full);
+  if (!TryMove()) ContinueClose(is_output_full);
+}
+
+Session::Activity Session::TakeActivity() {
+  return {std::exchange(command_count_, 0), pipeline_.planner().TakeHasWaited()};
+}
+
+bool Session::CanMove() {
+  return state_.role != Role::kNone && !IsStopping() && !state_.watch_list && !refused_commands_ &&
+         backlog_.empty() && !is_input_finished_ && !has_input_ended_ && !has_moved_ &&
+         pipeline_.unknown_writes().IsClear();
+}
+
+void Session::BeginMove(size_t member_index) {
+  move_target_ = member_index;
+  progress_timer_.Defer();
+}
+
+void Session::CancelMove() {
+  move_target_.reset();
+  progress_timer_.Defer();
+}
+
+bool Session::TryMove() {
+  if (!IsPausedForMove()) return false;
+  if (!CanMove()) CancelMove();
+  if (!move_target_ || !pipeline_.empty()) return false;
+  std::shared_ptr<DetachedConnection> connection = connection_->Detach();
+  if (connection == nullptr) {
+    if (connection_->GetUnsentBytes() > 0) connection_->NotifyWhenDrained();
+    return false;
+  }
+  has_moved_ = true;
+  server_.runtime.counters().Increment("resp_moved_connections");
+  MovedSession moved{state_, std::move(ticket_), std::move(connection), input_times_, is_repeatable(),
+                     pipeline_.shedder().unprompted_count()};
+  server_.group.PostJob(*move_target_, [moved = std::move(moved)](ServerGroup::Member& member) mutable {
+    member.AdoptSession(moved);
+  });
+  EndSession();
+  return true;
+}
+
+void Session::RecordBackPressure(bool has_back_pressure) {
+  if (std::exchange(has_back_pressure_, has_back_pressure) == has_back_pressure) return;
+  input_times_.RecordReadingPaused(has_back_pressure, server_.runtime.GetTime());
 }
 
 void Session::UpdateReading(bool is_output_full) {
   const bool is_backlog_full = backlog_.size() >= kMaxBacklogBytes;
   const bool fills_backlog = is_output_full && !refused_commands_;
-  const bool should_pause = fills_backlog ? is_backlog_full || state_.role == Role::kNone
-                                          : pipeline_.IsFull() || !is_backlog_parsed_;
+  RecordBackPressure(fills_backlog ? is_backlog_full || state_.role == Role::kNone
+                                   : pipeline_.IsFull() || !is_backlog_parsed_);
+  const bool should_pause = has_back_pressure_ || IsPausedForMove();
   if (std::exchange(is_reading_paused_, should_pause) != should_pause) {
     connection_->SetReadingPaused(should_pause);
-    input_times_.RecordReadingPaused(should_pause, server_.runtime.GetTime());
     end_detector_.RecordInput();
   }
   if (!is_output_full || !is_backlog_full) return deadlock_timer_.Stop();

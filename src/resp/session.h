@@ -13,6 +13,16 @@
 
 namespace pairkv::resp {
 
+// What a session takes from one server to another. It has no unanswered command then.
+struct MovedSession {
+  SessionState state;
+  std::shared_ptr<void> ticket;  // See ServerGroup::IssueConnectionTicket.
+  std::shared_ptr<DetachedConnection> connection;
+  InputTimes input_times;
+  bool is_repeatable = true;
+  uint8_t unprompted_count = 0;
+};
+
 class Session final : private Connection::Handler {
  public:
   class Owner {
@@ -23,7 +33,14 @@ class Session final : private Connection::Handler {
     virtual void OnSessionEnded(uint64_t id) = 0;
   };
 
-  Session(ServerState& server, Owner& owner, uint64_t id, std::unique_ptr<Connection> connection);
+  struct Activity {
+    uint64_t command_count = 0;
+    bool has_waited_for_keys = false;
+  };
+
+  // `connection` takes the place of `origin.connection`.
+  Session(ServerState& server, Owner& owner, MovedSession origin,
+          std::unique_ptr<Connection> connection);
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
   ~Session() override;
@@ -43,8 +60,19 @@ class Session final : private Connection::Handler {
   // the client reads its replies again, unless the session is repeatable. Then it ends.
   void RefuseInput();
 
+  uint64_t id() const { return state_.id; }
+  // Of the time since the previous call.
+  Activity TakeActivity();
+  Time GetSocketTime() const { return input_times_.GetSocketTime(server_.runtime.GetTime()); }
+  // False while the session has state that only this server or its client understands.
+  bool CanMove();
+  // Reads no further request. Once the earlier ones are answered, the session ends here and
+  // continues in the member `member_index` of the ServerGroup.
+  void BeginMove(size_t member_index);
+  void CancelMove();
+
  private:
-  enum class ParseEnd : uint8_t { kNeedsInput, kPipelineFull, kOutputFull, kYield };
+  enum class ParseEnd : uint8_t { kNeedsInput, kPipelineFull, kMoving, kOutputFull, kYield };
 
   size_t OnData(std::string_view input) override;
   void OnClosed(const absl::Status& reason) override;
@@ -58,6 +86,7 @@ class Session final : private Connection::Handler {
   void ContinueWork();
   bool IsOutputFull() const;
   void UpdateReading(bool is_output_full);
+  void RecordBackPressure(bool has_back_pressure);
   void CheckForDeadlock();
   // True if every command that has arrived is complete, and has its reply.
   bool IsIdle() const;
@@ -66,12 +95,16 @@ class Session final : private Connection::Handler {
   bool ShouldFinishInput();
   void ContinueClose(bool is_output_full);
   void EndLinger();
+  bool IsPausedForMove() const { return move_target_ && IsBetweenRequests() && backlog_.empty(); }
+  // Returns true if the connection now belongs to another server.
+  bool TryMove();
   void EndSession() { owner_.OnSessionEnded(state_.id); }
 
   ServerState& server_;
   Owner& owner_;
   std::unique_ptr<Connection> connection_;
   SessionState state_;
+  std::shared_ptr<void> ticket_;
   CommandParser parser_{[this](std::string_view name) { HandleDiscardedCommand(name); }};
   Pipeline pipeline_;
   std::optional<RefusedCommands> refused_commands_;  // They follow those of `pipeline_`.
@@ -89,7 +122,11 @@ class Session final : private Connection::Handler {
   std::optional<Time> close_time_;    // Since when the server has a reason to end the session.
   size_t deadlock_unsent_bytes_ = 0;  // When `deadlock_timer_` started.
   size_t buffered_bytes_ = 0;
+  uint64_t command_count_ = 0;  // Since TakeActivity.
+  std::optional<size_t> move_target_;
+  bool has_moved_ = false;
   bool is_reading_paused_ = false;
+  bool has_back_pressure_ = false;  // Implies `is_reading_paused_`, as does a move.
   bool is_backlog_parsed_ = true;  // Apart from the start of a command.
   bool has_unparsed_input_ = false;
   bool was_output_full_ = false;

@@ -84,8 +84,9 @@ struct Plan {
   size_t GetWatchCheckCount() const { return is_multi && watch_list ? watch_list->keys.size() : 0; }
 };
 
-// SCAN or DBSIZE.
+// SCAN, DBSIZE or CLIENT LIST.
 struct KeyspaceQuery {
+  std::string_view command_name;
   bool is_count = false;
   uint64_t cursor = 0;
   commands::ScanOptions options;

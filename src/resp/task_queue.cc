@@ -28,6 +28,7 @@ QueuedTask& TaskQueue::AddTask(Task task) {
   const Plan& plan = queued.task.plan;
   queued.byte_count = plan.byte_count + plan.operations.size() * sizeof(Operation);
   byte_count_ += queued.byte_count;
+  queued.trace.RecordKeys(plan.operations);
   return queued;
 }
 

@@ -13,6 +13,7 @@
 #include "common/types.h"
 #include "policy/load_shedder.h"
 #include "resp/field_filter.h"
+#include "resp/request_trace.h"
 #include "resp/task.h"
 
 namespace pairkv::resp {
@@ -49,6 +50,7 @@ struct QueuedTask {
   // all of them after an unknown outcome.
   std::shared_ptr<size_t> pending_write_count;
   std::unique_ptr<FieldFilter> field_filter;
+  RequestTrace trace;
 };
 
 // The tasks of one call, in order.

@@ -35,6 +35,8 @@ class UnknownWrites {
   bool IsConnectionBlocked() {
     return blocks_open_key_ || (blocks_other_keys_ && HasPendingWrite());
   }
+  // True if no task would be refused.
+  bool IsClear() { return !open_pipeline_time_ && open_tokens_.empty() && !HasPendingWrite(); }
   size_t key_count() const { return writes_.size(); }
   size_t GetBufferedBytes() const {
     return (open_keys_.capacity() + open_tokens_.capacity()) * sizeof(ReplyNumbers::value_type);
