@@ -42,6 +42,7 @@ bool ServerState::NeedsSuspectBucket(const Plan& plan) const {
 }
 
 std::string ServerState::TakeScratch() {
+  if (scratch.empty()) return {};
   std::string content(scratch.view());
   scratch.Reset(kRetainedScratchBytes);
   return content;

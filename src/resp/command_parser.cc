@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <charconv>
 
-#include "common/integer_text.h"
 #include "pairkv/operation.h"
 #include "resp/errors.h"
 
@@ -11,6 +10,7 @@ namespace pairkv::resp {
 namespace {
 
 constexpr size_t kMaxHeaderBytes = 32;
+constexpr size_t kMaxLengthDigitCount = 18;
 constexpr size_t kMaxInlineBytes = size_t{64} << 10U;
 // These two leave room for the name, the options and a TXN.RUN, which do not count as operations.
 constexpr size_t kMaxArgumentCount = 2 * kMaxOperationCount + 8;
@@ -31,14 +31,22 @@ struct Header {
   std::optional<int64_t> length;  // nullopt if malformed.
 };
 
-// Consumes a line such as "$5\r\n" if it is complete.
+// Consumes a line such as "$5\r\n" if it is complete. It has the form that ParseInteger accepts.
 Header ParseHeader(std::string_view& input) {
-  const size_t newline = input.substr(0, kMaxHeaderBytes).find('\n');
-  if (newline == std::string_view::npos) return {.is_complete = input.size() >= kMaxHeaderBytes};
-  if (input[newline - 1] != '\r') return {.is_complete = true};
-  const std::optional<int64_t> length = ParseInteger(input.substr(1, newline - 2));
-  input.remove_prefix(newline + 1);
-  return {.is_complete = true, .length = length};
+  const bool is_negative = input.size() > 1 && input[1] == '-';
+  const size_t first_index = is_negative ? 2 : 1;
+  const size_t end_index = std::min(input.size(), first_index + kMaxLengthDigitCount);
+  size_t index = first_index;
+  int64_t length = 0;
+  for (; index < end_index && input[index] >= '0' && input[index] <= '9'; ++index) {
+    length = 10 * length + (input[index] - '0');
+  }
+  if (index + 2 > input.size() || input[index] != '\r' || input[index + 1] != '\n') [[unlikely]] {
+    return {.is_complete = input.size() >= kMaxHeaderBytes || input.find('\n') != input.npos};
+  }
+  if (index == first_index || (input[first_index] == '0' && index > 2)) return {.is_complete = true};
+  input.remove_prefix(index + 2);
+  return {.is_complete = true, .length = is_negative ? -length : length};
 }
 
 bool IsSpace(char byte) { return byte == ' ' || (byte >= '\t' && byte <= '\r'); }
@@ -84,7 +92,7 @@ bool ParseWord(std::string_view& text, std::string& word) {
 
 }  // namespace
 
-CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authenticated) {
+[[gnu::flatten]] CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authenticated) {
   std::optional<Event> event;
   while (!event) {
     if (state_ == State::kCommandStart) {
@@ -101,10 +109,12 @@ CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authe
         break;
       case State::kBulkHeader:
         event = ParseBulkHeader(input, is_authenticated);
-        break;
+        if (event || input.empty()) break;
+        [[fallthrough]];
       case State::kBulkBody:
-        event = ParseBulkBody(input);
-        break;
+        ParseBulkBody(input);
+        if (input.empty()) break;
+        [[fallthrough]];
       case State::kBulkEnd:
         event = ParseBulkEnd(input);
         break;
@@ -167,7 +177,7 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkHeader(std::string_v
   return std::nullopt;
 }
 
-std::optional<CommandParser::Event> CommandParser::ParseBulkBody(std::string_view& input) {
+void CommandParser::ParseBulkBody(std::string_view& input) {
   const std::string_view bytes = input.substr(0, remaining_bulk_bytes_);
   if (!is_discarding_) {
     std::string& argument = arguments_.back();
@@ -183,7 +193,6 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkBody(std::string_vie
   input.remove_prefix(bytes.size());
   remaining_bulk_bytes_ -= bytes.size();
   if (remaining_bulk_bytes_ == 0) state_ = State::kBulkEnd;
-  return std::nullopt;
 }
 
 std::optional<CommandParser::Event> CommandParser::ParseBulkEnd(std::string_view& input) {
@@ -197,7 +206,7 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkEnd(std::string_view
   return std::nullopt;
 }
 
-std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view& input,
+[[gnu::noinline]] std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view& input,
                                                                bool is_authenticated) {
   const size_t max_bytes = is_authenticated ? kMaxInlineBytes : kMaxUnauthenticatedBytes;
   const size_t newline = input.substr(0, max_bytes).find('\n');
@@ -218,7 +227,7 @@ std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view&
   return discards_all_ ? Discard(kTransactionTooLargeError) : Event::kCommand;
 }
 
-CommandParser::Event CommandParser::Discard(std::string_view error) {
+[[gnu::noinline]] CommandParser::Event CommandParser::Discard(std::string_view error) {
   is_discarding_ = true;
   if (!arguments_.empty()) arguments_ = Arguments{arguments_[0].substr(0, kMaxDiscardedNameBytes)};
   if (has_name_) on_discard_(arguments_[0]);
@@ -226,7 +235,7 @@ CommandParser::Event CommandParser::Discard(std::string_view error) {
   return Event::kOversized;
 }
 
-CommandParser::Event CommandParser::Fail(std::string_view reason) {
+[[gnu::noinline]] CommandParser::Event CommandParser::Fail(std::string_view reason) {
   Discard(std::string("ERR Protocol error: ").append(reason));
   return Event::kMalformed;
 }

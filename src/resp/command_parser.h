@@ -57,9 +57,9 @@ class CommandParser {
   // Each of these returns nullopt to continue in the next state.
   std::optional<Event> ParseArrayHeader(std::string_view& input, bool is_authenticated);
   std::optional<Event> ParseBulkHeader(std::string_view& input, bool is_authenticated);
-  std::optional<Event> ParseBulkBody(std::string_view& input);
   std::optional<Event> ParseBulkEnd(std::string_view& input);
   std::optional<Event> ParseInline(std::string_view& input, bool is_authenticated);
+  void ParseBulkBody(std::string_view& input);
   Event Discard(std::string_view error);
   Event Fail(std::string_view reason);
 

@@ -7,6 +7,8 @@
 namespace pairkv::resp {
 namespace {
 
+constexpr size_t kInitialCheckCapacity = 4;
+
 void RunHandler(CommandContext& context) {
   const CommandSpec& spec = *context.spec;
   const bool is_in_multi = context.session.transaction.has_value();
@@ -34,7 +36,7 @@ void AddStep(CommandContext& context, size_t first_operation) {
   Plan& plan = context.plan;
   plan.steps.push_back({.command_name = context.name,
                         .operation_count = plan.operations.size() - first_operation,
-                        .formatter = context.formatter,
+                        .formatter = std::move(context.formatter),
                         .encoded_reply = context.server.TakeScratch()});
   plan.reads_versions |= context.reads_versions;
   if (context.field_pattern) {
@@ -50,6 +52,7 @@ void AddStep(CommandContext& context, size_t first_operation) {
     plan.value_count += ReturnsValue(operation) ? 1 : 0;
     plan.has_writes |= IsWrite(operation.code) && operation.code != OpCode::kRunScript;
     if (!plan.is_multi || !IsCheck(operation.code)) continue;
+    if (plan.check_targets.empty()) plan.check_targets.reserve(kInitialCheckCapacity);
     CheckTarget& target = plan.check_targets.emplace_back(
         CheckTarget{static_cast<size_t>(&operation - plan.operations.data()), operation.key});
     if ((operation.flags & kOnField) != 0) target.field = operation.field;
@@ -169,7 +172,7 @@ Task InterpretCommand(ServerState& server, SessionState& session, Arguments& arg
     rejection.is_block_remainder = is_block_remainder;
     return rejection;
   }
-  if (is_queued) context.reply.WriteStatus("QUEUED");
+  if (is_queued) context.reply.WriteEncoded("+QUEUED\r\n");
   task.encoded_reply = server.TakeScratch();
   task.is_inside_block = session.transaction.has_value();
   return task;

@@ -37,7 +37,7 @@ Pipeline::Pipeline(ServerState& server, const SessionState& session, Connection&
       on_progress_(std::move(on_progress)),
       on_large_reply_(std::move(on_large_reply)) {}
 
-void Pipeline::AddTask(Task task, Time arrival_time) {
+void Pipeline::AddTask(Task&& task, Time arrival_time) {
   is_inside_block_ = task.is_inside_block;
   if (task.is_block_remainder) RefuseBlockRemainder();
   const bool is_answered = !task.plan.NeedsCall() && !task.query;

@@ -23,7 +23,7 @@ class Pipeline {
   Pipeline(ServerState& server, const SessionState& session, Connection& connection, Callback on_progress,
            Callback on_large_reply);
 
-  void AddTask(Task task, Time arrival_time);
+  void AddTask(Task&& task, Time arrival_time);
   // Starts every task whose predecessors have ended, or refuses it if `is_stopping`.
   void StartTasks(bool is_stopping);
   void FlushReplies();

@@ -23,7 +23,7 @@ void ChangeState(QueuedTask& queued, State old_state, State new_state) {
 
 }  // namespace
 
-QueuedTask& TaskQueue::AddTask(Task task) {
+QueuedTask& TaskQueue::AddTask(Task&& task) {
   QueuedTask& queued = tasks_.emplace_back(std::move(task));
   const Plan& plan = queued.task.plan;
   queued.byte_count = plan.byte_count + plan.operations.size() * sizeof(Operation);

@@ -61,7 +61,7 @@ using Batch = absl::InlinedVector<QueuedTask*, 1>;
 class TaskQueue {
  public:
   // The reference is valid until FlushReplies has taken the task's reply.
-  QueuedTask& AddTask(Task task);
+  QueuedTask& AddTask(Task&& task);
   // Appends to the reply of the last task.
   void AppendReply(std::string_view encoded_reply);
   // Moves the replies of the leading tasks that are done to the output.

@@ -9,6 +9,7 @@ namespace pairkv::resp {
 namespace {
 
 constexpr size_t kMaxWatchedKeyCount = 10'000;
+constexpr size_t kInitialBlockCapacity = 4;  // One write, and what a token adds.
 constexpr auto kMaxRetention = std::chrono::duration_cast<std::chrono::seconds>(kMaxTokenRetention);
 constexpr int64_t kMinIssueTimeMs = 100'000'000'000;  // In 1973. A lower one is a time in seconds.
 constexpr std::string_view kStrayExecError =
@@ -17,7 +18,10 @@ constexpr std::string_view kStrayExecError =
 
 void HandleMulti(CommandContext& context) {
   if (context.session.transaction) return context.Fail("ERR MULTI calls can not be nested");
-  context.session.transaction.emplace().is_multi = true;
+  Plan& plan = context.session.transaction.emplace();
+  plan.is_multi = true;
+  plan.operations.reserve(kInitialBlockCapacity);
+  plan.steps.reserve(kInitialBlockCapacity);
   context.session.has_seen_multi = true;
   context.session.is_inside_block_remainder = false;
   context.reply.WriteOk();
