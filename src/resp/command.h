@@ -15,7 +15,6 @@
 #include "resp/group_scheduler.h"
 #include "resp/latency_recorder.h"
 #include "resp/reply_budget.h"
-#include "resp/reservation_credits.h"
 #include "resp/resp_server.h"
 #include "resp/task.h"
 #include "script/script_engine.h"
@@ -105,7 +104,6 @@ struct ServerState {
   LatencyRecorder latencies{runtime, group.slow_log(), options.slow_threshold};
   script::ScriptEngine script_compiler;  // Only checks the syntax. Nodes run the scripts.
   ScriptThrottle compile_throttle;
-  ReservationCredits reservation_credits;
   LoadShedder shedder{options.shedding};
   uint64_t& shed_count = runtime.counters().Get("resp_overload_refusals");
   const DurationHistogram& iterations = runtime.counters().GetHistogram("event_loop_iteration");

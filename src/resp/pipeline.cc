@@ -48,7 +48,6 @@ void Pipeline::AddTask(Task&& task, Time arrival_time) {
     if (!task.is_inside_block) FlushBlockReplies();
     return;
   }
-  reservation_.OnTaskArrived(task.plan);
   QueuedTask& queued = queue_.AddTask(std::move(task));
   unknown_writes_.OnTaskArrived(queued);
   deadlines_.SetDeadline(queued, arrival_time);
@@ -107,8 +106,7 @@ void Pipeline::StartTasks(bool is_stopping) {
   if (is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
   space_timer_.Stop();
-  if (is_stopping) reservation_.StopWaiting();
-  while (!planner_.is_waiting() && !reservation_.is_waiting() && !space_timer_.is_running()) {
+  while (!planner_.is_waiting() && !space_timer_.is_running()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
     if (first == nullptr) break;
     StartTask(*first, is_stopping);
@@ -136,7 +134,6 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
     return FailTask(first, {.outcome = is_unknown ? Outcome::kUnknown : Outcome::kUnavailable});
   }
   if (first.task.query) return StartQuery(first, timeout);
-  if (reservation_.TryWait(first, timeout)) return;
   if (const size_t shortage_bytes = GetShortageBytes(first); shortage_bytes > 0) {
     server_.buffers.RecordShortage(shortage_bytes);
     return WaitForSpace(first, timeout);
@@ -373,7 +370,6 @@ void Pipeline::CommitBatch(const Batch& batch, Results results) {
 
 void Pipeline::CommitTask(QueuedTask& queued, Results results) {
   const Plan& plan = queued.task.plan;
-  reservation_.OnTaskEnded(plan, Outcome::kCommitted);
   if (plan.watch_list && !plan.is_multi) {
     plan.watch_list->is_acknowledged = true;
     for (size_t index = 0; index < results.size(); ++index) {
@@ -397,7 +393,6 @@ void Pipeline::CommitTask(QueuedTask& queued, Results results) {
 
 void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
   const Plan& plan = queued.task.plan;
-  reservation_.OnTaskEnded(plan, result.outcome);
   if (plan.watch_list && !plan.is_multi) plan.watch_list->has_failed = true;
   const bool is_pending = queued.pending_write_count && *queued.pending_write_count > 0;
   // Nothing can pass a write whose results were dropped, which has applied, or an expired token.

@@ -10,7 +10,6 @@
 #include "resp/connection_shedder.h"
 #include "resp/group_planner.h"
 #include "resp/keyspace_reader.h"
-#include "resp/read_reservation.h"
 #include "resp/task_deadlines.h"
 #include "resp/unknown_writes.h"
 
@@ -83,7 +82,6 @@ class Pipeline {
   ConnectionShedder shedder_{server_, queue_};
   TaskDeadlines deadlines_{server_};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
-  ReadReservation reservation_{server_, queue_, [this] { on_progress_(); }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   Timer space_timer_{server_.runtime, [this] { on_progress_(); }};
