@@ -244,8 +244,8 @@ class GatewayBackend final : public Backend {
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
                                               std::string password, bool is_multiplexed,
                                               std::shared_ptr<Backend> native) {
-  return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password), is_multiplexed,
-                                          std::move(native));
+  return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password),
+                                          is_multiplexed, std::move(native));
 }
 
 }  // namespace pairkv::bench

@@ -17,7 +17,8 @@ void LimitThreadStacks();
 
 inline constexpr size_t kCodeAndStackBytes = size_t{32} << 20U;
 
-// A ProcessMemoryMeter for the calling thread's heap, plus kCodeAndStackBytes. Returns 0 under a sanitizer.
+// A ProcessMemoryMeter for the calling thread's heap, plus kCodeAndStackBytes. Returns 0 under a
+// sanitizer.
 size_t MeasureProcessMemory(size_t min_resident_bytes);
 
 }  // namespace pairkv

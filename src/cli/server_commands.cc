@@ -85,7 +85,9 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
   command
       .add_option_function<uint32_t>(
           "--slow-log-ms",
-          [&flags](uint32_t count) { flags.resp.slow_threshold = std::chrono::milliseconds(count); },
+          [&flags](uint32_t count) {
+            flags.resp.slow_threshold = std::chrono::milliseconds(count);
+          },
           "SLOWLOG lists the RESP requests that take at least this long")
       ->default_str(std::to_string(ToMilliseconds(flags.resp.slow_threshold)));
   command.add_flag("--order-by-key", flags.resp.order_by_key,

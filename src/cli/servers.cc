@@ -81,7 +81,8 @@ void ShutDownServer(EventLoop& loop, Server& server, Duration timeout) {
 
 void ShutDownFrontEnd(EventLoop& loop, FrontEnd& front_end) {
   front_end.is_stopping = true;
-  if (front_end.server != nullptr) ShutDownServer(loop, *front_end.server, kFrontEndShutdownTimeout);
+  if (front_end.server != nullptr)
+    ShutDownServer(loop, *front_end.server, kFrontEndShutdownTimeout);
 }
 
 // Sets the node's memory limit, and keeps the largest buffers in proportion to it.
@@ -158,7 +159,8 @@ absl::Status RunNode(const NodeFlags& flags) {
                                      }));
   const StoredMapWriter map_writer(*loop, node->GetMap(), flags.data_directory,
                                    disk_origin.files_id);
-  PAIRKV_TRY_VALUE(front_end, StartFrontEnd(*loop, flags.front_end, credentials, {.seed_addresses = {address}}));
+  PAIRKV_TRY_VALUE(
+      front_end, StartFrontEnd(*loop, flags.front_end, credentials, {.seed_addresses = {address}}));
   HttpServer http(*loop, credentials);
   const auto is_ready = [&] { return !front_end.is_stopping && node->GetStatus().is_ready; };
   AddProbeRoute(http, "/readyz/replicated", "not ready, or a bucket lacks its second copy",
@@ -273,7 +275,7 @@ absl::Status RunGateway(const GatewayFlags& flags) {
       {.is_ready =
            [&] { return !front_end.is_stopping && front_end.client->GetMap().bucket_count() > 0; },
        .add_metrics = [&](MetricSet& metrics) { front_end.AddMetrics(metrics); },
- .get_thread_counters = [&] { return threads.SumCounters(); }});
+       .get_thread_counters = [&] { return threads.SumCounters(); }});
   const bool is_registered = !flags.cluster_directory.empty() && !credentials.empty();
   if (is_registered) {
     if (const absl::Status status = RegisterGateway(flags.cluster_directory); !status.ok()) {

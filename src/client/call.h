@@ -27,7 +27,7 @@ struct CallContext {
   Time one_round_token_time = Time::min();  // Until then, a call with a token takes two rounds.
   StallDetector stalls{runtime, GetMaxStall()};
   UnknownSends unknown_sends{runtime, std::chrono::milliseconds(GetTokenTtlMs()),
- options.unknown_sends};
+                             options.unknown_sends};
 
   const ClientTuning& tuning() const { return options.tuning.client; }
   Time now() const { return runtime.GetTime(); }
@@ -91,7 +91,9 @@ class Call {
   // node is overloaded.
   void RetryWithBackoff(ReplyCode code);
   void CancelRetry();
-  void RecordLockConflict() { first_conflict_time_ = std::min(first_conflict_time_, context_.now()); }
+  void RecordLockConflict() {
+    first_conflict_time_ = std::min(first_conflict_time_, context_.now());
+  }
   // Sets Result::retry_count and Result::lock_wait_us.
   void DescribeDelays(Result& result) const;
 

@@ -46,8 +46,9 @@ void UnknownSends::AddSend(std::string_view token, Send send) {
   UnknownSendTable::TokenSends& sends = table_->tokens[HashBytes(token)];
   if (sends.ticker == nullptr) sends.ticker = this;
   // Concurrent calls end in any order.
-  const auto earlier = std::find_if(sends.entries.rbegin(), sends.entries.rend(),
-                                    [&](const auto& other) { return other.send.time <= send.time; });
+  const auto earlier =
+      std::find_if(sends.entries.rbegin(), sends.entries.rend(),
+                   [&](const auto& other) { return other.send.time <= send.time; });
   sends.entries.insert(earlier.base(), {std::move(send), this});
   timer_.Start(token_ttl_ / kTickCountPerTtl);
 }
@@ -98,7 +99,8 @@ void UnknownSends::RemoveIdleTokens() {
   const std::lock_guard lock(table_->mutex);
   for (auto next = table_->tokens.begin(); next != table_->tokens.end();) {
     const auto sends = next++;
-    if (sends->second.ticker != this || ++sends->second.idle_tick_count <= kTickCountPerTtl) continue;
+    if (sends->second.ticker != this || ++sends->second.idle_tick_count <= kTickCountPerTtl)
+      continue;
     table_->send_count -= sends->second.entries.size();
     table_->tokens.erase(sends);
   }

@@ -31,8 +31,9 @@ class UnknownSends {
   // Sets `send.unix_time` itself.
   void AddSend(std::string_view token, Send send);
   // Counts as a send of `token`. Returns its oldest request, if a record that it has stored for
-  // `ttl_ms` may expire before `deadline`, and otherwise null. The result is valid until the next call.
-  // The request of another client has no `resolve_body`, because only its sender can ask for it.
+  // `ttl_ms` may expire before `deadline`, and otherwise null. The result is valid until the next
+  // call. The request of another client has no `resolve_body`, because only its sender can ask for
+  // it.
   const Send* FindExpiringSend(std::string_view token, int64_t ttl_ms, Time deadline);
   // The request that FindExpiringSend returned with `resolve_body` has not applied.
   void RemoveSend(std::string_view token, std::string_view resolve_body);

@@ -69,7 +69,8 @@ prometheus::MetricFamily& MetricSet::GetFamily(const std::string& name, const st
   const std::string full_name = "pairkv_" + name;
   const auto family = std::ranges::find(families_, full_name, &prometheus::MetricFamily::name);
   if (family != families_.end()) return *family;
-  return families_.emplace_back(prometheus::MetricFamily{.name = full_name, .help = help, .type = type});
+  return families_.emplace_back(
+      prometheus::MetricFamily{.name = full_name, .help = help, .type = type});
 }
 
 void MetricSet::Add(const std::string& name, const std::string& help, double value, Labels labels) {
@@ -78,7 +79,8 @@ void MetricSet::Add(const std::string& name, const std::string& help, double val
       .metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
 }
 
-void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& histogram, Labels labels) {
+void MetricSet::AddHistogram(const std::string& name, const DurationHistogram& histogram,
+                             Labels labels) {
   prometheus::ClientMetric::Histogram samples{.sample_sum = ToSeconds(histogram.total_duration())};
   for (size_t index = 0; index < DurationHistogram::kBucketCount; ++index) {
     samples.sample_count += histogram.counts()[index];

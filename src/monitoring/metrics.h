@@ -27,7 +27,7 @@ class MetricSet {
 
  private:
   prometheus::MetricFamily& GetFamily(const std::string& name, const std::string& help,
- prometheus::MetricType type);
+                                      prometheus::MetricType type);
 
   std::vector<prometheus::MetricFamily> families_;
 };

@@ -84,8 +84,9 @@ void LoadShedder::EndInterval(Time now) {
 // the server would only refuse more often.
 double LoadShedder::ComputeBacklogLimit(Duration duration) const {
   const std::chrono::duration<double> seconds = duration;
-  return std::max(std::max(completions_per_second_, kMinCompletionsPerSecond) * seconds.count(),
-                  kMinRequestsPerConnection * active_connection_count_ * (seconds / tuning_.min_backlog));
+  return std::max(
+      std::max(completions_per_second_, kMinCompletionsPerSecond) * seconds.count(),
+      kMinRequestsPerConnection * active_connection_count_ * (seconds / tuning_.min_backlog));
 }
 
 }  // namespace pairkv

@@ -42,7 +42,8 @@ class LoadShedder {
   // For input that has waited for `input_delay`. The loop's earlier iterations have taken
   // `total_busy_time`.
   // Each connection keeps its own `last_input`, which starts as kNoTicket.
-  Decision DecideOnInput(Time now, Duration total_busy_time, Duration input_delay, Ticket& last_input);
+  Decision DecideOnInput(Time now, Duration total_busy_time, Duration input_delay,
+                         Ticket& last_input);
 
   Ticket RecordAdmission();
   void RecordRefusal(Time now) { refusal_time_ = now; }

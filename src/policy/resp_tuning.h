@@ -23,9 +23,6 @@ struct RespTuning {
   // After this many such conflicts in a row, the group size is halved instead.
   size_t max_hot_conflict_count = 24;
 
-  // How long a hot key stays reserved between a connection's read of its version and its write.
-  Duration max_reserved_write_delay = std::chrono::milliseconds(50);
-
   // The expected reply bytes of all calls in flight, beyond which large reads queue.
   size_t reply_budget_bytes = size_t{4} << 20U;
   // The expected reply bytes of one merged call, while that budget has room.

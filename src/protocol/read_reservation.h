@@ -1,4 +1,4 @@
-// How a caller takes a key's reservation before it reads the key, instead of after a failed check.
+// How a gateway of release 0.2.1 takes a key's reservation before it reads the key.
 //
 // The request is one kCheckVersion of kImpossibleVersion in ExecuteMode::kRetriesFailedCheck, with
 // an ID as its `field`. With kRetryRereadsKeys it waits for the reservation, and without it ends

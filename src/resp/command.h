@@ -108,7 +108,7 @@ struct ServerState {
   uint64_t& shed_count = runtime.counters().Get("resp_overload_refusals");
   const DurationHistogram& iterations = runtime.counters().GetHistogram("event_loop_iteration");
   bool is_stopping = false;
-  uint64_t command_count = 0;  // That ServerGroup::command_count lacks.
+  uint64_t command_count = 0;       // That ServerGroup::command_count lacks.
   double scan_buckets_per_key = 0;  // In the latest SCAN.
   ByteBuffer scratch;               // For encoding one reply. Empty between uses.
 

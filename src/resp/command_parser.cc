@@ -44,7 +44,8 @@ Header ParseHeader(std::string_view& input) {
   if (index + 2 > input.size() || input[index] != '\r' || input[index + 1] != '\n') [[unlikely]] {
     return {.is_complete = input.size() >= kMaxHeaderBytes || input.find('\n') != input.npos};
   }
-  if (index == first_index || (input[first_index] == '0' && index > 2)) return {.is_complete = true};
+  if (index == first_index || (input[first_index] == '0' && index > 2))
+    return {.is_complete = true};
   input.remove_prefix(index + 2);
   return {.is_complete = true, .length = is_negative ? -length : length};
 }
@@ -92,7 +93,8 @@ bool ParseWord(std::string_view& text, std::string& word) {
 
 }  // namespace
 
-[[gnu::flatten]] CommandParser::Event CommandParser::Parse(std::string_view& input, bool is_authenticated) {
+[[gnu::flatten]] CommandParser::Event CommandParser::Parse(std::string_view& input,
+                                                           bool is_authenticated) {
   std::optional<Event> event;
   while (!event) {
     if (state_ == State::kCommandStart) {
@@ -206,8 +208,8 @@ std::optional<CommandParser::Event> CommandParser::ParseBulkEnd(std::string_view
   return std::nullopt;
 }
 
-[[gnu::noinline]] std::optional<CommandParser::Event> CommandParser::ParseInline(std::string_view& input,
-                                                               bool is_authenticated) {
+[[gnu::noinline]] std::optional<CommandParser::Event> CommandParser::ParseInline(
+    std::string_view& input, bool is_authenticated) {
   const size_t max_bytes = is_authenticated ? kMaxInlineBytes : kMaxUnauthenticatedBytes;
   const size_t newline = input.substr(0, max_bytes).find('\n');
   if (newline == std::string_view::npos) {

@@ -10,7 +10,9 @@ namespace {
 // Libraries write a long pipeline in chunks of at least this size.
 constexpr size_t kMinChunkBytes = 4096;
 constexpr uint8_t kMultiplexedInputCount = 4;
-// A connection counts as a bulk pipeline for this long after its queue was full.
+// A long pipeline fills the queue at once, whereas an overload first raises the latency. The
+// connection then counts as a bulk until its queue has not been full for `kBulkHoldTime`.
+constexpr Duration kMaxBurstLatency = std::chrono::milliseconds(25);
 constexpr Duration kBulkHoldTime = std::chrono::seconds(5);
 
 // Refusing the commit of a versioned trade would waste its reads.
@@ -31,9 +33,10 @@ bool ConnectionShedder::IsMultiplexed() const {
 void ConnectionShedder::BeginInput(bool prefers_refusals) {
   prefers_refusals_ = prefers_refusals;
   input_delay_ = server_.runtime.GetInputDelay();
+  if (queue_.empty()) latency_ = Duration::zero();
   if (!IsMultiplexed()) return;
-  decision_ = server_.shedder.DecideOnInput(server_.runtime.GetTime(),
-                                            server_.iterations.total_duration(), input_delay_, last_input_);
+  decision_ = server_.shedder.DecideOnInput(
+      server_.runtime.GetTime(), server_.iterations.total_duration(), input_delay_, last_input_);
   // Behind a full queue the input would wait in the socket, where nothing refuses it.
   if (server_.shedder.is_overloaded() && queue_.IsHalfFull()) decision_ = Decision::kRefuseAll;
 }
@@ -42,7 +45,9 @@ void ConnectionShedder::EndInput(bool is_unprompted, size_t input_bytes) {
   if (is_unprompted && input_bytes < kMinChunkBytes && unprompted_count_ < kMultiplexedInputCount) {
     ++unprompted_count_;
   }
-  if (queue_.IsFull()) bulk_end_time_ = server_.runtime.GetTime() + kBulkHoldTime;
+  if (queue_.IsFull() && (latency_ < kMaxBurstLatency || !IsMultiplexed())) {
+    bulk_end_time_ = server_.runtime.GetTime() + kBulkHoldTime;
+  }
   decision_ = Decision::kAdmit;
   input_delay_ = Duration::zero();
 }
@@ -86,11 +91,10 @@ void ConnectionShedder::OnTaskQueued(QueuedTask& queued) {
 void ConnectionShedder::OnTaskEnded(const QueuedTask& queued) {
   if (queued.ticket == LoadShedder::kNoTicket) return;
   const SheddingTuning& tuning = server_.options.shedding;
-  const Duration latency = server_.runtime.GetTime() - queued.task.socket_time + queued.input_delay;
+  latency_ = server_.runtime.GetTime() - queued.task.socket_time + queued.input_delay;
   server_.shedder.RecordCompletion(
-      queued.ticket,
-      IsMultiplexed() &&
-          latency > (prefers_refusals_ ? tuning.declared_late_latency : tuning.late_latency));
+      queued.ticket, IsMultiplexed() && latency_ > (prefers_refusals_ ? tuning.declared_late_latency
+                                                                      : tuning.late_latency));
 }
 
 void ConnectionShedder::RecordRefusal() {

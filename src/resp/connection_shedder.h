@@ -50,6 +50,7 @@ class ConnectionShedder {
   Decision decision_ = Decision::kAdmit;  // Outside of the input it is kAdmit.
   uint8_t unprompted_count_ = 0;
   Duration input_delay_{};
+  Duration latency_{};  // Of the latest request, unless the queue has been empty since.
   LoadShedder::Ticket last_input_ = LoadShedder::kNoTicket;
   Time bulk_end_time_ = Time::min();
 };

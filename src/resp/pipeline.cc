@@ -29,8 +29,8 @@ size_t EstimateReplyBytes(Results results) {
 
 }  // namespace
 
-Pipeline::Pipeline(ServerState& server, const SessionState& session, Connection& connection, Callback on_progress,
-                   Callback on_large_reply)
+Pipeline::Pipeline(ServerState& server, const SessionState& session, Connection& connection,
+                   Callback on_progress, Callback on_large_reply)
     : server_(server),
       session_(session),
       connection_(connection),

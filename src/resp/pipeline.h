@@ -19,8 +19,8 @@ class Pipeline {
  public:
   // `on_progress` reports that FlushReplies or StartTasks may have work; it must not call them.
   // `on_large_reply` must add the connection's new bytes to the BufferPool at once.
-  Pipeline(ServerState& server, const SessionState& session, Connection& connection, Callback on_progress,
-           Callback on_large_reply);
+  Pipeline(ServerState& server, const SessionState& session, Connection& connection,
+           Callback on_progress, Callback on_large_reply);
 
   void AddTask(Task&& task, Time arrival_time);
   // Starts every task whose predecessors have ended, or refuses it if `is_stopping`.

@@ -18,9 +18,12 @@ namespace {
 constexpr Duration kBufferCheckInterval = std::chrono::milliseconds(10);
 constexpr Duration kShortageCheckInterval = std::chrono::milliseconds(50);
 
-class RespServerImpl final : public RespServer, private resp::Session::Owner, private resp::ServerGroup::Member {
+class RespServerImpl final : public RespServer,
+                             private resp::Session::Owner,
+                             private resp::ServerGroup::Member {
  public:
-  RespServerImpl(Runtime& runtime, ClientCore& client, RespOptions options, RespMembership membership)
+  RespServerImpl(Runtime& runtime, ClientCore& client, RespOptions options,
+                 RespMembership membership)
       : group_(std::move(membership.group)),
         state_{.runtime = runtime,
                .client = client,
@@ -191,8 +194,10 @@ class RespServerImpl final : public RespServer, private resp::Session::Owner, pr
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<RespServer>> RespServer::Start(Runtime& runtime, ClientCore& client,
-                                                              RespOptions options, RespMembership membership) {
-  auto server = std::make_unique<RespServerImpl>(runtime, client, std::move(options), std::move(membership));
+                                                              RespOptions options,
+                                                              RespMembership membership) {
+  auto server =
+      std::make_unique<RespServerImpl>(runtime, client, std::move(options), std::move(membership));
   if (absl::Status status = server->Listen(); !status.ok()) return status;
   return server;
 }

@@ -71,7 +71,8 @@ class RespServer {
  public:
   // The first server of a group listens at once. `runtime` and `client` outlive the server.
   static absl::StatusOr<std::unique_ptr<RespServer>> Start(Runtime& runtime, ClientCore& client,
-                                                           RespOptions options, RespMembership membership = {});
+                                                           RespOptions options,
+                                                           RespMembership membership = {});
   virtual ~RespServer() = default;
 
   // The next two are for the first server, and cover its whole group.

@@ -22,14 +22,16 @@ std::vector<NamedText> BuildInfoSections(const ServerState& server) {
                              "tcp_port:{}\r\nuptime_in_seconds:{}\r\n",
                              kCompatibleRedisVersion, address.substr(address.rfind(':') + 1),
                              ToMilliseconds(server.runtime.GetTime() - server.start_time) / 1000)},
-      {"Clients", fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", server.group.GetConnectionCount(),
-                              server.options.max_connection_count)},
+      {"Clients",
+       fmt::format("connected_clients:{}\r\nmaxclients:{}\r\n", server.group.GetConnectionCount(),
+                   server.options.max_connection_count)},
       {"Persistence", "loading:0\r\n"},
-      {"Stats", fmt::format("total_commands_processed:{}\r\n", server.group.command_count() + server.command_count)},
+      {"Stats", fmt::format("total_commands_processed:{}\r\n",
+                            server.group.command_count() + server.command_count)},
       {"Replication", "role:master\r\n"},
       {"Cluster", "cluster_enabled:0\r\n"},
-      {"Pairkv",
-       fmt::format("bucket_count:{}\r\nmap_version:{}\r\nthread_count:{}\r\n", map.bucket_count(), map.version(), server.group.GetMemberCount())},
+      {"Pairkv", fmt::format("bucket_count:{}\r\nmap_version:{}\r\nthread_count:{}\r\n",
+                             map.bucket_count(), map.version(), server.group.GetMemberCount())},
   };
 }
 
@@ -172,12 +174,13 @@ void HandleSlowlog(CommandContext& context) {
 
 void HandleScan(CommandContext& context) {
   const uint64_t cursor = ReadScanCursor(context, 1);
-  context.task.query = std::make_unique<KeyspaceQuery>(
-      KeyspaceQuery{.command_name = context.name, .cursor = cursor, .options = ReadScanOptions(context, 1)});
+  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{
+      .command_name = context.name, .cursor = cursor, .options = ReadScanOptions(context, 1)});
 }
 
 void HandleDbsize(CommandContext& context) {
-  context.task.query = std::make_unique<KeyspaceQuery>(KeyspaceQuery{.command_name = context.name, .is_count = true});
+  context.task.query = std::make_unique<KeyspaceQuery>(
+      KeyspaceQuery{.command_name = context.name, .is_count = true});
 }
 
 constexpr auto kServerCommands = std::to_array<CommandSpec>({

@@ -58,7 +58,8 @@ void ServerGroup::BeginShutdown(size_t own_index) {
 
 bool ServerGroup::IsSaturated(double busy_share) { return busy_share > kSaturatedShare; }
 
-std::optional<ServerGroup::Transfer> ServerGroup::ReportLoad(size_t index, double busy_share, bool can_split, Time now) {
+std::optional<ServerGroup::Transfer> ServerGroup::ReportLoad(size_t index, double busy_share,
+                                                             bool can_split, Time now) {
   const std::lock_guard lock(mutex_);
   Slot& slot = slots_[index];
   slot.busy_share = busy_share;
@@ -81,7 +82,8 @@ std::optional<ServerGroup::Transfer> ServerGroup::FindRelief(size_t index, Time 
   const auto receiver = std::ranges::min_element(slots_, {}, get_share);
   if (get_share(*receiver) > kMaxReceiverShare) {
     // Each saturated member may have one new member on its way.
-    const auto ready_count = static_cast<size_t>(std::ranges::count(slots_, true, &Slot::has_reported));
+    const auto ready_count =
+        static_cast<size_t>(std::ranges::count(slots_, true, &Slot::has_reported));
     const auto saturated_count =
         static_cast<size_t>(std::ranges::count_if(slots_, [](const Slot& slot) {
           return slot.has_reported && IsSaturated(slot.busy_share);

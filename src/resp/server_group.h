@@ -79,8 +79,8 @@ class ServerGroup {
     PostFunction post;
     double busy_share = 1;
     bool has_reported = false;
-    Time busy_time{};                // When it last had too much load to be merged.
-    Time settle_time{};              // Until then, its load does not show its latest transfer.
+    Time busy_time{};    // When it last had too much load to be merged.
+    Time settle_time{};  // Until then, its load does not show its latest transfer.
   };
 
   std::optional<Transfer> FindRelief(size_t index, Time now);

@@ -264,11 +264,12 @@ bool Session::TryMove() {
   }
   has_moved_ = true;
   server_.runtime.counters().Increment("resp_moved_connections");
-  MovedSession moved{state_, std::move(ticket_), std::move(connection), input_times_, is_repeatable(),
-                     pipeline_.shedder().unprompted_count()};
-  server_.group.PostJob(*move_target_, [moved = std::move(moved)](ServerGroup::Member& member) mutable {
-    member.AdoptSession(moved);
-  });
+  MovedSession moved{state_,       std::move(ticket_), std::move(connection),
+                     input_times_, is_repeatable(),    pipeline_.shedder().unprompted_count()};
+  server_.group.PostJob(*move_target_,
+                        [moved = std::move(moved)](ServerGroup::Member& member) mutable {
+                          member.AdoptSession(moved);
+                        });
   EndSession();
   return true;
 }

@@ -127,7 +127,7 @@ class Session final : private Connection::Handler {
   bool has_moved_ = false;
   bool is_reading_paused_ = false;
   bool has_back_pressure_ = false;  // Implies `is_reading_paused_`, as does a move.
-  bool is_backlog_parsed_ = true;  // Apart from the start of a command.
+  bool is_backlog_parsed_ = true;   // Apart from the start of a command.
   bool has_unparsed_input_ = false;
   bool was_output_full_ = false;
   bool has_input_ended_ = false;

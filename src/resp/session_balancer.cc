@@ -7,7 +7,8 @@ namespace pairkv::resp {
 
 void SessionBalancer::BalanceSessions() {
   for (const uint64_t id : std::exchange(moving_ids_, {})) {
-    if (const auto entry = sessions_.find(id); entry != sessions_.end()) entry->second->CancelMove();
+    if (const auto entry = sessions_.find(id); entry != sessions_.end())
+      entry->second->CancelMove();
   }
   if (server_.client.GetMap().bucket_count() == 0) return;
   const double busy_share = MeasureBusyShare();
@@ -16,11 +17,11 @@ void SessionBalancer::BalanceSessions() {
   std::vector<Candidate> candidates;
   if (is_saturated) candidates = ListCandidates(total_count);
   // In the first saturated interval the counts are also of earlier ones.
-  const bool can_split = std::exchange(was_saturated_, is_saturated) &&
-                         std::ranges::any_of(candidates, [&](const Candidate& candidate) {
-                           return candidate.command_count > 0 &&
-                                  4 * candidate.command_count < 3 * total_count;
-                         });
+  const bool can_split =
+      std::exchange(was_saturated_, is_saturated) &&
+      std::ranges::any_of(candidates, [&](const Candidate& candidate) {
+        return candidate.command_count > 0 && 4 * candidate.command_count < 3 * total_count;
+      });
   const std::optional<ServerGroup::Transfer> transfer = server_.group.ReportLoad(
       server_.member_index, busy_share, can_split, server_.runtime.GetTime());
   if (!transfer) return;

@@ -16,7 +16,8 @@ class TokenResendScenario : public testing::Test {
   void CreateClient(Duration timeout) {
     client_ = ClientCore::Create(process_, {.seed_addresses = ListNativeAddresses(cluster_.nodes()),
                                             .timeout = timeout,
-                                            .token_retention = kRetention});
+                                            .token_retention = kRetention,
+                                            .unknown_sends = unknown_sends_});
   }
 
   void ConnectClient(Duration timeout) {
@@ -52,6 +53,7 @@ class TokenResendScenario : public testing::Test {
   SimCluster& cluster_ = scenario_.cluster();
   const std::string wallet_ = scenario_.FindKeysOnSeparateNodes(1)[0];
   SimProcess process_{cluster_.network(), "payer"};
+  std::shared_ptr<UnknownSendTable> unknown_sends_;
   std::unique_ptr<ClientCore> client_;
   Scenario::PendingResult result_;
 };
@@ -59,6 +61,19 @@ class TokenResendScenario : public testing::Test {
 TEST_F(TokenResendScenario, RepeatedCallsApplyOnce) {
   ConnectClient(2s);
   StartPayment();
+  scenario_.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
+  RunClientOutage();
+  EXPECT_EQ(scenario_.Read(wallet_), "1");
+}
+
+// As in a gateway whose connection moves to another thread.
+TEST_F(TokenResendScenario, ResendsThroughAClientWithTheSameTableApplyNothing) {
+  unknown_sends_ = CreateUnknownSendTable();
+  ConnectClient(2s);
+  const std::unique_ptr<ClientCore> other_client = std::move(client_);
+  ConnectClient(2s);
+  other_client->Execute({MakeIncrement(wallet_)}, {.token = "{" + wallet_ + "}"},
+                        [this](const Result& /*result*/) { StartPayment(); });
   scenario_.RunUntilFrame(MessageType::kReply, FrameAction::kDrop);
   RunClientOutage();
   EXPECT_EQ(scenario_.Read(wallet_), "1");
