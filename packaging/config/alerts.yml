@@ -89,6 +89,20 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} is unreachable or not ready."
+      - alert: PairkvRequestsLate
+        expr: >-
+          histogram_quantile(0.99, sum by (cluster, le) (rate(pairkv_node_request_seconds_bucket[2m]))) > 0.1
+          or histogram_quantile(0.99, sum by (cluster, le) (rate(pairkv_resp_request_seconds_bucket{operation!="scan"}[2m]))) > 0.1
+        for: 3m
+        labels: {severity: page}
+        annotations:
+          summary: "The slowest 1% of the requests take over {{ $value | humanizeDuration }}."
+      - alert: PairkvDiskSlow
+        expr: histogram_quantile(0.9, rate(pairkv_disk_sync_seconds_bucket[2m])) > 0.02
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A tenth of the syncs of {{ $labels.instance }} take over {{ $value | humanizeDuration }}."
       - alert: PairkvFrequentFailovers
         expr: increase(max by (cluster) (pairkv_cluster_failovers_total)[15m:30s]) > 5
         labels: {severity: ticket}

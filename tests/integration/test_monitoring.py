@@ -1,5 +1,6 @@
 """The HTTP endpoints, the alert rules in a real Prometheus, and the status page in a browser."""
 
+import functools
 import json
 import os
 import re
@@ -7,8 +8,10 @@ import socket
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlencode
 
 import pytest
+import redis
 from harness import (
     LOOPBACK,
     PAIRKV,
@@ -30,6 +33,7 @@ def list_http_ports(cluster):
 
 def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster, start_gateway):
     names = set()
+    shared_cluster.connect().get("key")  # A histogram of RESP requests starts with its first sample.
     for port in [*list_http_ports(shared_cluster), start_gateway(shared_cluster) + 1]:
         wait_until(lambda port=port: fetch_path(port, "/readyz")[0] == 200)
         text = fetch_path(port, "/metrics")[1]
@@ -86,9 +90,8 @@ def test_idle_connections_do_not_block_probes(shared_cluster, exit_stack):
     assert fetch_path(port, "/livez")[0] == 200
 
 
-def test_alerts_follow_an_outage(start_cluster, tmp_path, base_port, exit_stack):
-    cluster = start_cluster(node_count=2)
-    targets = [f"{LOOPBACK}:{port}" for port in list_http_ports(cluster)]
+def start_prometheus(http_ports, tmp_path, base_port, exit_stack):
+    targets = [f"{LOOPBACK}:{port}" for port in http_ports]
     config = {
         "global": {"scrape_interval": "1s", "evaluation_interval": "1s"},
         "rule_files": [str(ALERT_RULES)],
@@ -100,6 +103,32 @@ def test_alerts_follow_an_outage(start_cluster, tmp_path, base_port, exit_stack)
         run_in_background("prometheus", "--config.file=prometheus.yml", *flags, cwd=tmp_path)
     )
     wait_until(lambda: is_port_open(base_port) and fetch_path(base_port, "/-/ready")[0] == 200)
+
+
+def test_every_query_of_the_dashboard_returns_samples(
+    shared_cluster, start_gateway, tmp_path, base_port, exit_stack
+):
+    gateway_port = start_gateway(shared_cluster)
+    ports = [*list_http_ports(shared_cluster), gateway_port + 1]
+    start_prometheus(ports, tmp_path, base_port, exit_stack)
+    client = redis.Redis(LOOPBACK, gateway_port)
+
+    def has_samples(expression):
+        client.mset({f"key:{index}": index for index in range(20)})
+        query = expression.replace("$cluster", ".*").replace("$__rate_interval", "10s")
+        code, text = fetch_path(base_port, "/api/v1/query?" + urlencode({"query": query}))
+        assert code == 200, text
+        return any(sample["value"][1] != "NaN" for sample in json.loads(text)["data"]["result"])
+
+    panels = json.loads((REPOSITORY / "packaging/config/dashboard.json").read_text())["panels"]
+    assert panels
+    for target in (target for panel in panels for target in panel["targets"]):
+        wait_until(functools.partial(has_samples, target["expr"]))
+
+
+def test_alerts_follow_an_outage(start_cluster, tmp_path, base_port, exit_stack):
+    cluster = start_cluster(node_count=2)
+    start_prometheus(list_http_ports(cluster), tmp_path, base_port, exit_stack)
 
     def list_alerts():
         alerts = json.loads(fetch_path(base_port, "/api/v1/alerts")[1])["data"]["alerts"]
