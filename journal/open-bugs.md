@@ -6,7 +6,7 @@ names the tests.
 
 ## Open
 
-The README has the effect of each row.
+The README and docs/known-issues.md have the effect of each row.
 
 | ID | Trigger | State | Expected failure | Record |
 | --- | --- | --- | --- | --- |
@@ -23,6 +23,7 @@ The README has the effect of each row.
 | new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | seen at d76caa8; eb4ab06 kept 209,000-220,000 of 300,000 | None | [read-receipts](read-receipts.md#measurements), [reference-run](reference-run.md) |
 | new | Single stalls of 130-200 ms without a fault make up to 1.7% of a 10 s run's trades late | **open**, not traced | None | [reference-run](reference-run.md#the-late-trades-at-100000-opss) |
 | new | 60 clients overload a cluster whose disks stall: the read share is 0.703 against a bound of 0.7, and 0.693 with read receipts, which are therefore reverted | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
+| new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 16th of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
@@ -233,6 +234,7 @@ Each counts as open. G22, G26, K13 and L3 are in the table above; the others hav
 
 ## Not reproduced
 
+- An unconfirmed failure of `CHECK VERSION` beside `WATCH` or in an `Update`: such a call does not set `retries_failed_check`, so it is confirmed like any other.
 - [1.7](bugs/bug-1-7-token-without-its-writes.md); the idle timeout of a backup on a slow disk; a dead excluded node that suspends moves.
 - The import of a large hash ended no backup with less memory than its primary.
 - 3.2 and 3.15 did not show in the tests of 0.2.0. Nor did 3.8, also in three later refills without load.
@@ -254,8 +256,6 @@ None of these has an expected-failure test.
 - Not run with go-redis, Jedis, Lettuce or StackExchange.Redis. go-redis may resend after the closing reply.
 - From the code: `MayDelayReport` keeps other clients' outcome queries pending; the TCP timeout of 5 minutes closes a client that reads
   nothing; `cluster restart` may wait its whole timeout for a node with a failed disk; after an upgrade, the fix of 2.6 needs another restart.
-- Possible wrong answers, from the code: a failed `CHECK VERSION` in a block with `WATCH`, or in an `Update`, is not confirmed against earlier
-  checks.
 - `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
 - Regressions of the latest fixes: one `TTL` in a read of 1,000 keys takes 976 requests instead of 26; in one run, 15 of 147 `DBSIZE` calls got
   `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bugs/bug-failed-trades-lock-hot-key.md) after a one-round attempt, or if a key may have expired.
