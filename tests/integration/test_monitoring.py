@@ -33,7 +33,9 @@ def list_http_ports(cluster):
 
 def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster, start_gateway):
     names = set()
-    shared_cluster.connect().get("key")  # A histogram of RESP requests starts with its first sample.
+    shared_cluster.connect().get(
+        "key"
+    )  # A histogram of RESP requests starts with its first sample.
     for port in [*list_http_ports(shared_cluster), start_gateway(shared_cluster) + 1]:
         wait_until(lambda port=port: fetch_path(port, "/readyz")[0] == 200)
         text = fetch_path(port, "/metrics")[1]
