@@ -88,6 +88,7 @@ the present.
 - [gateway-trades](gateway-trades.md): provisional values for RESP trades, not merged
 - [large-replies](large-replies.md): bounding large and unread replies
 - [tokens-by-default](tokens-by-default.md): refusing what a resend can repeat, instead of predicting resends
+- [lua-sandbox](lua-sandbox.md): a heap that is copied for each script, the limits, and scripted trades through gateways
 - [data-commands](data-commands.md): the commands as a layer that scripts can use
 - [stock-clients](stock-clients.md): libraries that resend by themselves
 

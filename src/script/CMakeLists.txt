@@ -21,3 +21,9 @@ add_dependencies(pairkv_script metered_cjson)
 target_include_directories(pairkv_script SYSTEM PRIVATE ${lua_include_directory})
 target_link_libraries(pairkv_script PRIVATE
   ${metered_cjson_library} ${lua_bitop_library} ${lua_library})
+
+# The programs contain these libraries, so a package needs their licenses.
+foreach(package liblua5.1-0-dev lua-bitop-dev lua-cjson-dev)
+  install(FILES /usr/share/doc/${package}/copyright DESTINATION share/doc/pairkv/licenses
+    RENAME ${package} OPTIONAL)
+endforeach()
