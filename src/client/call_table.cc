@@ -80,7 +80,7 @@ void CallTable::MarkFinished(Call& call) {
   BacklogMonitor& backlog = credit_queue_.backlog();
   if (group == nullptr || --group->unfinished_count == 0) {
     --unfinished_count_;
-    if (!entry.is_refused) backlog.RecordCompletion();
+    if (!entry.is_refused) backlog.RecordCompletion(runtime_.GetTime());
   }
   EndWait(call);
   if (is_starting_calls_ || entry.is_refused) [[unlikely]] {
@@ -142,7 +142,8 @@ bool CallTable::AdmitCall(const Call& call) {
   AdmissionGroup* group = call.GetAdmissionGroup();
   if (group == nullptr) return ReserveSpace(call);
   if (!group->is_admitted) group->is_admitted = ReserveSpace(call);
-  return *group->is_admitted && !WouldBlockHealthyCalls(call);
+  // The pairs of a commit have just answered its reads.
+  return *group->is_admitted && (call.IsContinuation() || !WouldBlockHealthyCalls(call));
 }
 
 void CallTable::SubmitPendingCalls() {

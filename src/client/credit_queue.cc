@@ -93,6 +93,7 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
       credits_.GetWaitDuration(node, now, /*needs_surplus=*/false) == Duration::zero()) {
     return GrantCredit(call, nodes);
   }
+  backlog_.RecordExcessCall(now);
   if (backlog_.is_refusing()) return RefuseCall(call);
   Queue& queue = queues_[node];
   // A call that a node has refused has waited before.
@@ -116,7 +117,8 @@ bool CreditQueue::IsGrowing(const Queue& queue) const {
 
 double CreditQueue::ComputeTokenCount(const Queue& queue) const {
   const double share = GetElapsedShare(*queue.front(), runtime_.GetTime());
-  if (share <= kStarvationShare || IsGrowing(queue)) return 1;
+  // The discount of a call that a node has refused would sustain that node's queue.
+  if (share <= kStarvationShare || IsGrowing(queue) || queue.front()->entry().is_started) return 1;
   return std::pow(kStarvationShare / share, kDiscountExponent);
 }
 

@@ -120,7 +120,9 @@ bool ClientSessions::Session::RecordDeadline(const RequestDeadline& deadline) {
 
 void ClientSessions::Session::OnRequest(const Request& request) {
   Caller caller{id_, channel_->remote().client_id, request.id, owner_.context_.runtime.GetTime()};
-  if (const auto deadline = deadlines_.extract(request.id)) caller.deadline = deadline.mapped();
+  if (!deadlines_.empty()) [[unlikely]] {
+    if (const auto deadline = deadlines_.extract(request.id)) caller.deadline = deadline.mapped();
+  }
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
@@ -142,17 +144,17 @@ bool ClientSessions::Session::AdmitByQueueDelay(const Request& request) {
   if (request.kind == RequestKind::kFinish) return true;
   Runtime& runtime = owner_.context_.runtime;
   const Duration queue_delay = runtime.GetInputDelay();
-  owner_.admission_.RecordRequest(runtime.GetTime(), queue_delay, id_);
+  owner_.admission_.RecordRequest(runtime.GetTime(), queue_delay, load_);
   if (owner_.admission_.rate() == 0) [[likely]] {
     return true;
   }
-  owner_.context_.CountEvent("requests_in_overload");
+  ++owner_.overload_request_count_;
   // A client without credits could not tell when to retry, and limits itself.
   if (!owner_.admission_.ShouldRefuse(queue_delay) || !channel_->AcceptsCredits() ||
       !StartsNewWork(request)) {
     return true;
   }
-  owner_.context_.CountEvent("requests_refused_by_queue_delay");
+  ++owner_.refused_request_count_;
   return false;
 }
 
@@ -238,6 +240,23 @@ void ClientSessions::BeginShutdown(Callback on_idle) {
   is_stopping_ = true;
   on_idle_ = std::move(on_idle);
   shutdown_timer_.Defer();
+}
+
+std::vector<AdmissionController::ClientLoad> ClientSessions::ListClientLoads() const {
+  std::vector<AdmissionController::ClientLoad> loads;
+  loads.reserve(sessions_.size());
+  for (const auto& [session_id, session] : sessions_) loads.push_back(session->load());
+  return loads;
+}
+
+void ClientSessions::BroadcastCredit() {
+  // The order of the table differs between runs of the simulator.
+  std::vector<uint64_t> session_ids;
+  for (const auto& [session_id, session] : sessions_) {
+    if (admission_.IsActive(session->load())) session_ids.push_back(session_id);
+  }
+  std::ranges::sort(session_ids);
+  for (const uint64_t session_id : session_ids) sessions_.at(session_id)->UpdateCredit();
 }
 
 void ClientSessions::ContinueShutdown() {

@@ -15,7 +15,7 @@
 
 namespace pairkv {
 
-class ClientSessions final : public Responder, private SessionBuffers::Handler {
+class ClientSessions final : public Responder, private SessionBuffers::Handler, private AdmissionController::Handler {
  public:
   class Handler {
    public:
@@ -57,6 +57,9 @@ class ClientSessions final : public Responder, private SessionBuffers::Handler {
     bool has_open_requests() const {
       return open_request_count_ > 0 || channel_->has_background_frames();
     }
+    const AdmissionController::ClientLoad& load() const { return load_; }
+    // Sends the node's credit if the client has an older one.
+    void UpdateCredit();
     SessionBuffers::Usage GetUsage();
     uint64_t fenced_sequence() const { return fenced_sequence_; }
     void Fence(uint64_t sequence) { fenced_sequence_ = std::max(fenced_sequence_, sequence); }
@@ -72,14 +75,13 @@ class ClientSessions final : public Responder, private SessionBuffers::Handler {
     void OnRequest(const Request& request);
     // Records the queue delay of `request`, and returns false if that is too long for new work.
     bool AdmitByQueueDelay(const Request& request);
-    // Sends the node's credit if the client has an older one.
-    void UpdateCredit();
     void ReportPartialInput();
 
     ClientSessions& owner_;
     uint64_t id_;
     uint64_t fenced_sequence_ = 0;
     uint64_t credit_revision_ = 0;  // See AdmissionController::revision.
+    AdmissionController::ClientLoad load_;
     int64_t open_request_count_ = 0;
     size_t reply_bytes_ = 0;
     size_t tracked_bytes_ = 0;  // The unsent bytes at the last GetUsage.
@@ -98,17 +100,21 @@ class ClientSessions final : public Responder, private SessionBuffers::Handler {
     sessions_.at(session_id)->SetInputPaused(is_paused);
   }
   void Close(uint64_t session_id) override;
+  std::vector<AdmissionController::ClientLoad> ListClientLoads() const override;
+  void BroadcastCredit() override;
   void ContinueShutdown();
 
   NodeContext& context_;
   Handler& handler_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
-  AdmissionController admission_{context_.tuning.admission};
+  AdmissionController admission_{context_.tuning.admission, *this};
   SessionBuffers buffers_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");
+  uint64_t& overload_request_count_ = context_.runtime.counters().Get("requests_in_overload");
+  uint64_t& refused_request_count_ = context_.runtime.counters().Get("requests_refused_by_queue_delay");
   bool is_stopping_ = false;
   Callback on_idle_;
   Timer shutdown_timer_{context_.runtime, [this] { ContinueShutdown(); }};

@@ -2,30 +2,40 @@
 
 #include <cmath>
 #include <utility>
-#include <vector>
 
 namespace pairkv {
 namespace {
 
 // A client learns a new rate with its next reply, which takes about 40 ms if there are a thousand.
 // Higher gains oscillate with that lag.
-constexpr double kProportionalGain = 0.08;
+constexpr double kCreditLagSeconds = 0.04;
+constexpr double kProportionalGain = 0.14;
 constexpr double kIntegralGainPerSecond = 1;
 constexpr double kMaxError = 1.5;
+constexpr double kMinError = -1;
 // After this long below the target, the overload has probably ended, and the gain starts to grow.
 constexpr Duration kGainGrowthDelay = std::chrono::milliseconds(200);
 constexpr double kGainGrowthPerSecond = 40;
+// It stops growing while the requests exceed the sustained rate by this factor, since the limit
+// still binds then.
+constexpr double kRisingLoadFactor = 1.1;
 // The time constants of the moving averages. Backlogged input is handled in bursts.
 constexpr double kDelayAveragingSeconds = 0.02;
-constexpr double kPromptRateAveragingSeconds = 0.2;
-// A congested node starts up to five times as many requests as it can finish, because they arrive
-// in large batches and most of their work comes later. These bound the share that it keeps.
-constexpr double kMinRetainedShare = 0.2;
-constexpr double kMaxRetainedShare = 0.5;
+constexpr double kSustainedRateAveragingSeconds = 0.3;
+constexpr Duration kLoadPeriod = std::chrono::milliseconds(128);
 // An overload is a congestion of this many intervals, whose delay is still near its peak.
-constexpr int64_t kOverloadIntervalCount = 4;
+constexpr int kOverloadIntervalCount = 6;
 constexpr double kMinPeakShare = 0.9;
-constexpr double kMinDrainFactor = 0.4;
+// A surge is a rising delay with this multiple of the sustained rate.
+constexpr double kSurgeRateFactor = 1.5;
+// A congested node starts up to four times as many requests as it can finish, because they arrive
+// in large batches and most of their work comes later.
+constexpr double kMinRetainedShare = 0.25;
+constexpr double kRepeatedCutFactor = 0.7;
+// The clients' demand is unknown, and taken for this multiple of what the node can handle.
+constexpr double kAssumedDemandFactor = 2;
+// A cut below this share of the previous rate is worth a packet to each client.
+constexpr double kBroadcastShare = 0.6;
 constexpr double kMinCreditRate = 1;
 
 double ConvertToSeconds(Duration duration) {
@@ -43,87 +53,98 @@ void AdmissionController::EndInterval(Time now) {
   const double seconds = ConvertToSeconds(elapsed);
   const double total_rate = static_cast<double>(std::exchange(request_count_, 0)) / seconds;
   const double delay_rate = ConvertToSeconds(std::exchange(delay_sum_, {})) / seconds;
+  period_ = static_cast<uint32_t>(now / kLoadPeriod);
   UpdateAverage(mean_total_rate_, total_rate, seconds / kDelayAveragingSeconds);
   UpdateAverage(mean_delay_rate_, delay_rate, seconds / kDelayAveragingSeconds);
-  const bool has_load = mean_total_rate_ >= static_cast<double>(tuning_.min_requests_per_second);
+  const bool has_load =
+      total_rate > 0 && GetTotalRate() >= static_cast<double>(tuning_.min_requests_per_second);
+  const double delay_seconds = has_load ? delay_rate / total_rate : 0;
   mean_delay_seconds_ = has_load ? mean_delay_rate_ / mean_total_rate_ : 0;
-  const double error = ComputeError(has_load && total_rate > 0 ? delay_rate / total_rate : 0);
-  DetectOverload(now, error);
-  if (congested_interval_count_ == 0) {
-    UpdateAverage(prompt_rate_, total_rate, seconds / kPromptRateAveragingSeconds);
+
+  const double old_base_rate = base_rate_;
+  if (DetectOverload(delay_seconds)) CutRate(now);
+  if (congestion_.interval_count == 0) {
+    UpdateAverage(sustained_rate_, total_rate, seconds / kSustainedRateAveragingSeconds);
   }
-  if (base_rate_ != 0) AdjustRate(elapsed, error);
+  if (base_rate_ == 0) return;
+  const bool needs_broadcast = old_base_rate == 0 || base_rate_ < kBroadcastShare * old_base_rate;
+  AdjustRate(elapsed, delay_seconds);
+  if (needs_broadcast) handler_.BroadcastCredit();
 }
 
 double AdmissionController::ComputeError(double delay_seconds) const {
   const double ratio = delay_seconds / ConvertToSeconds(tuning_.target_delay);
-  return std::log(std::clamp(ratio, std::exp(-kMaxError), std::exp(kMaxError)));
+  return std::log(std::max(ratio, std::exp(kMinError)));
 }
 
 // A stall of the process leaves a long queue too, but that shrinks within a few intervals.
-void AdmissionController::DetectOverload(Time now, double error) {
-  if (mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) || error <= 0) {
-    if (std::exchange(congested_interval_count_, 0) > 0) congestion_request_counts_.clear();
-    return;
+bool AdmissionController::DetectOverload(double delay_seconds) {
+  const bool is_rising = delay_seconds >= std::exchange(last_delay_seconds_, delay_seconds);
+  const int weight = is_rising && mean_total_rate_ > kSurgeRateFactor * sustained_rate_ ? 2 : 1;
+  if (weight * mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) ||
+      ComputeError(delay_seconds) <= 0) {
+    congestion_ = {};
+    return false;
   }
-  if (congested_interval_count_++ == 0) {
-    count_start_time_ = now;
-    peak_delay_seconds_ = 0;
-  }
-  peak_delay_seconds_ = std::max(peak_delay_seconds_, mean_delay_seconds_);
-  if (congested_interval_count_ % kOverloadIntervalCount != 0) return;
-  if (mean_delay_seconds_ >= kMinPeakShare * peak_delay_seconds_) {
-    const double fair_rate = std::max(ComputeFairRate(now - count_start_time_), kMinCreditRate);
-    base_rate_ = base_rate_ == 0 ? fair_rate : std::min(base_rate_, fair_rate);
-  }
-  count_start_time_ = now;
-  peak_delay_seconds_ = mean_delay_seconds_;
-  congestion_request_counts_.clear();
+  congestion_.interval_count += weight;
+  congestion_.peak_delay_seconds = std::max(congestion_.peak_delay_seconds, mean_delay_seconds_);
+  return congestion_.interval_count >= kOverloadIntervalCount &&
+         mean_delay_seconds_ >= kMinPeakShare * congestion_.peak_delay_seconds;
 }
 
-double AdmissionController::ComputeFairRate(Duration duration) const {
+// The first cut leaves the load that the node had before, so it costs little if the congestion is
+// only a burst.
+void AdmissionController::CutRate(Time now) {
+  if (congestion_.cut_time) {
+    // Only requests that were sent under the last cut can show that it was too small.
+    if (ConvertToSeconds(now - *congestion_.cut_time) < mean_delay_seconds_ + kCreditLagSeconds) {
+      return;
+    }
+    sustained_rate_ = kRepeatedCutFactor * std::min(sustained_rate_, mean_total_rate_);
+  }
+  congestion_.cut_time = now;
+  sustained_rate_ = std::max(sustained_rate_, kMinRetainedShare * mean_total_rate_);
+  const double fair_rate = std::max(ComputeFairRate(sustained_rate_), kMinCreditRate);
+  base_rate_ = base_rate_ == 0 ? fair_rate : std::min(base_rate_, fair_rate);
+}
+
+double AdmissionController::ComputeFairRate(double total_rate) const {
   std::vector<uint32_t> counts;
-  counts.reserve(congestion_request_counts_.size());
-  double remaining_count = 0;
-  for (const auto& [session_id, count] : congestion_request_counts_) {
-    counts.push_back(count);
-    remaining_count += count;
+  double total_count = 0;
+  for (const ClientLoad& client : handler_.ListClientLoads()) {
+    total_count += counts.emplace_back(client.GetRequestCount(period_));
   }
-  remaining_count =
-      std::clamp(prompt_rate_ * ConvertToSeconds(duration), kMinRetainedShare * remaining_count,
-                 kMaxRetainedShare * remaining_count);
   std::ranges::sort(counts);
-  double share = 0;
+  const double demand_per_count = kAssumedDemandFactor * total_rate / std::max(total_count, 1.0);
+  double rate = total_rate;
   for (size_t index = 0; index < counts.size(); ++index) {
-    share = remaining_count / static_cast<double>(counts.size() - index);
-    if (counts[index] >= share) break;
-    remaining_count -= counts[index];
+    rate = total_rate / static_cast<double>(counts.size() - index);
+    if (counts[index] * demand_per_count >= rate) break;
+    total_rate -= counts[index] * demand_per_count;
   }
-  return share / ConvertToSeconds(duration);
+  return rate;
 }
 
-void AdmissionController::AdjustRate(Duration elapsed, double error) {
-  below_target_duration_ =
-      error < 0 ? below_target_duration_ + elapsed : below_target_duration_ / 2;
+void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
+  const double error = std::min(ComputeError(delay_seconds), kMaxError);
+  if (error >= 0) {
+    below_target_duration_ /= 2;
+  } else if (below_target_duration_ < kGainGrowthDelay || mean_total_rate_ <= kRisingLoadFactor * sustained_rate_) {
+    below_target_duration_ += elapsed;
+  }
   const double overtime_seconds = ConvertToSeconds(below_target_duration_ - kGainGrowthDelay);
   const double gain = kIntegralGainPerSecond +
                       (error < 0 ? kGainGrowthPerSecond * std::max(overtime_seconds, 0.0) : 0);
-  // A long queue reflects the rate of long ago. If it keeps growing, DetectOverload lowers the
-  // rate.
-  const bool is_congested = congested_interval_count_ >= kOverloadIntervalCount;
-  if (!is_congested || mean_delay_seconds_ <= ConvertToSeconds(tuning_.refusal_delay)) {
+  // After a cut, the queue reflects an earlier rate. If it keeps growing, CutRate cuts again.
+  if (!congestion_.cut_time) {
     // A stall counts as one interval, since no rate would have prevented it.
     const Duration weight = error < 0 ? elapsed : tuning_.interval;
     base_rate_ *= std::exp(-gain * error * ConvertToSeconds(std::min(weight, kGainGrowthDelay)));
   }
   base_rate_ = std::max(base_rate_, kMinCreditRate);
   // No client is near a rate that exceeds the requests of all.
-  if (error < 0 && base_rate_ > 2 * mean_total_rate_) base_rate_ = 0;
-  // A long queue is drained first, since every trade that meets it is late.
-  const double drain_factor =
-      is_congested ? ConvertToSeconds(tuning_.overload_delay) / mean_delay_seconds_ : 1;
-  const double factor = std::exp(-kProportionalGain * ComputeError(mean_delay_seconds_)) *
-                        std::max(drain_factor, kMinDrainFactor);
+  if (error < 0 && base_rate_ > 2 * GetTotalRate()) base_rate_ = 0;
+  const double factor = std::exp(-kProportionalGain * ComputeError(mean_delay_seconds_));
   rate_ = static_cast<uint32_t>(std::ceil(base_rate_ * factor));
   ++revision_;
 }

@@ -3,8 +3,9 @@
 #define PAIRKV_POLICY_ADMISSION_CONTROLLER_H_
 
 #include <algorithm>
+#include <optional>
+#include <vector>
 
-#include "absl/container/flat_hash_map.h"
 #include "policy/admission_tuning.h"
 
 namespace pairkv {
@@ -14,55 +15,82 @@ namespace pairkv {
 // delay does not include the wait for a disk, a lock or another node, so none of these lowers it.
 class AdmissionController {
  public:
-  // `tuning` outlives the controller.
-  explicit AdmissionController(const AdmissionTuning& tuning) : tuning_(tuning) {}
+  // The recent requests of one client.
+  struct ClientLoad {
+    uint32_t GetRequestCount(uint32_t current_period) const {
+      return request_count >> std::min(current_period - period, 31U);
+    }
+
+    uint32_t period = 0;
+    uint32_t request_count = 0;  // In `period`, plus half the value of the period before it.
+  };
+
+  class Handler {
+   public:
+    virtual ~Handler() = default;
+    virtual std::vector<ClientLoad> ListClientLoads() const = 0;
+    // rate() has fallen sharply, so the active clients must not wait for a reply to learn it.
+    virtual void BroadcastCredit() = 0;
+  };
+
+  // Both arguments outlive the controller.
+  AdmissionController(const AdmissionTuning& tuning, Handler& handler)
+      : tuning_(tuning), handler_(handler) {}
 
   // `queue_delay` is the time from the request's arrival at the host until its handling.
-  void RecordRequest(Time now, Duration queue_delay, uint64_t session_id) {
+  void RecordRequest(Time now, Duration queue_delay, ClientLoad& client) {
     if (now - interval_start_time_ >= tuning_.interval) [[unlikely]] {
       EndInterval(now);
     }
     ++request_count_;
     delay_sum_ += queue_delay;
-    if (congested_interval_count_ > 0) [[unlikely]] {
-      ++congestion_request_counts_[session_id];
-    }
+    client = {period_, client.GetRequestCount(period_) + 1};
   }
 
   // The calls per second that each client may start, or 0 if there is no limit.
   uint32_t rate() const { return rate_; }
   // Grows whenever rate() has been computed again.
   uint64_t revision() const { return revision_; }
+  bool IsActive(const ClientLoad& client) const { return client.GetRequestCount(period_) > 0; }
   bool ShouldRefuse(Duration queue_delay) const {
     return rate_ != 0 && queue_delay > tuning_.refusal_delay;
   }
 
  private:
+  // Consecutive intervals with a long queue delay.
+  struct Congestion {
+    int interval_count = 0;  // One with a surge counts twice.
+    double peak_delay_seconds = 0;
+    std::optional<Time> cut_time;
+  };
+
   void EndInterval(Time now);
-  // Returns the bounded logarithm of the ratio of `delay_seconds` to the target.
+  // A congested node may handle few requests, while it works off their later steps.
+  double GetTotalRate() const { return std::max(mean_total_rate_, sustained_rate_); }
+  // Returns the logarithm of the ratio of `delay_seconds` to the target, with a lower bound.
   double ComputeError(double delay_seconds) const;
-  // Starts the limit, or lowers it at once. Here and below, `error` is of the last interval.
-  void DetectOverload(Time now, double error);
-  // Returns the rate that would have cut `congestion_request_counts_` to what the node can finish.
-  double ComputeFairRate(Duration duration) const;
+  // Updates `congestion_`. Here and below, `delay_seconds` is the mean of the last interval.
+  bool DetectOverload(double delay_seconds);
+  // Starts the limit, or lowers it at once.
+  void CutRate(Time now);
+  // Returns the rate for each client that limits the requests of all to `total_rate`.
+  double ComputeFairRate(double total_rate) const;
   // A proportional-integral controller of the logarithms of the rate and the delay.
-  void AdjustRate(Duration elapsed, double error);
+  void AdjustRate(Duration elapsed, double delay_seconds);
 
   const AdmissionTuning& tuning_;
+  Handler& handler_;
+  uint32_t period_ = 0;  // See ClientLoad.
   Time interval_start_time_{};
   int64_t request_count_ = 0;  // These two are of the current interval.
   Duration delay_sum_{};
+  double last_delay_seconds_ = 0;
   // Moving averages: of the requests per second, of their delays per second, and their quotient.
   double mean_total_rate_ = 0;
   double mean_delay_rate_ = 0;
   double mean_delay_seconds_ = 0;
-  double prompt_rate_ = 0;  // The requests per second while the node was not congested.
-
-  // The consecutive intervals with a mean delay above `overload_delay`.
-  int64_t congested_interval_count_ = 0;
-  Time count_start_time_{};  // The next two are of the time since then.
-  double peak_delay_seconds_ = 0;
-  absl::flat_hash_map<uint64_t, uint32_t> congestion_request_counts_;  // By session ID.
+  double sustained_rate_ = 0;  // The requests per second that the node handles without congestion.
+  Congestion congestion_;
 
   double base_rate_ = 0;  // The integral term of `rate_`. It is 0 if and only if that is.
   Duration below_target_duration_{};

@@ -11,11 +11,11 @@ struct AdmissionTuning {
   // The shortest time over which the queue delay is averaged.
   Duration interval = std::chrono::milliseconds(10);
   // The mean queue delay of a node that limits its clients. A longer one makes larger batches.
-  Duration target_delay = std::chrono::milliseconds(3);
-  // A mean queue delay above this that does not fall for four intervals is an overload.
+  Duration target_delay = std::chrono::milliseconds(4);
+  // A mean queue delay above this that does not fall for six intervals is an overload.
   Duration overload_delay = std::chrono::milliseconds(16);
   // In an overload, a new request that has waited for longer is refused.
-  Duration refusal_delay = std::chrono::milliseconds(20);
+  Duration refusal_delay = std::chrono::milliseconds(40);
   // Fewer requests are not the cause of a queue, so a limit on them would not shorten it.
   int64_t min_requests_per_second = 2000;
 

@@ -20,9 +20,20 @@ class BacklogMonitor {
   bool IsProbablyGrowing() const;
   bool is_refusing() const { return state_ == State::kRefusing; }
 
-  void RecordArrival() { ++arrival_count_; }
+  void RecordArrival() {
+    ++arrival_count_;
+    ++backlog_arrival_count_;
+  }
   // For each call that ends, unless it is refused.
-  void RecordCompletion() { ++completion_count_; }
+  void RecordCompletion(Time now) {
+    ++completion_count_;
+    ++window_completion_count_;
+    if (now - window_start_time_ >= kRateWindow) [[unlikely]] {
+      EndWindow(now);
+    }
+  }
+  // A new call has found no credit.
+  void RecordExcessCall(Time now) { excess_time_ = now; }
   // A new call has found no space.
   void RecordLostCall(Time now) {
     if (state_ == State::kGrowing) StartRefusing(now);
@@ -43,6 +54,12 @@ class BacklogMonitor {
     kConfirmingGrowth,
   };
 
+  static constexpr Duration kRateWindow = std::chrono::milliseconds(250);
+
+  void EndWindow(Time now);
+  // Returns true if the backlog is young, and the calls arrive no faster than they were served
+  // before it. Its cause is then a loss of capacity, and most of those end within seconds.
+  bool IsCapacityLoss(Time now) const;
   void StartRefusing(Time now);
   void StartPeriod(State state, Time now);
 
@@ -50,10 +67,19 @@ class BacklogMonitor {
   const Duration max_queue_delay_;
   State state_ = State::kUndecided;
   Time update_time_{};
+  Time excess_time_{};
   Time refusal_end_time_{};
   Time period_start_time_{};
   int64_t arrival_count_ = 0;  // These two are of the period.
   int64_t completion_count_ = 0;
+
+  Time window_start_time_{};
+  int64_t window_completion_count_ = 0;
+  bool has_window_backlog_ = false;
+  double last_rate_ = 0;    // The completions per second of the last window.
+  double normal_rate_ = 0;  // Their average over the windows without a backlog, since any refusal.
+  Time backlog_start_time_{};
+  int64_t backlog_arrival_count_ = 0;  // Since then.
 };
 
 }  // namespace pairkv

@@ -15,6 +15,8 @@ struct CreditTuning {
   Duration lifetime = std::chrono::milliseconds(500);
   // How long a client refuses calls before it confirms that its backlog would still grow.
   Duration refusal_duration = std::chrono::seconds(4);
+  // A backlog that arises although the load has not risen is not refused for this long.
+  Duration max_capacity_loss_duration = std::chrono::seconds(4);
   // The longest delay of a refusal's callback, which is the backoff of callers that repeat at once.
   Duration refusal_delay = std::chrono::milliseconds(4);
 };
@@ -38,7 +40,7 @@ struct ClientTuning {
   Duration max_outcome_delay = std::chrono::milliseconds(1);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay,
+    randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay, credit.max_capacity_loss_duration,
                                overdue_age, response_timeout, repeat_interval,
                                max_conflict_backoff_factor, suspension_duration,
                                max_one_round_latency, max_outcome_delay);

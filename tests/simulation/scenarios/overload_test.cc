@@ -5,7 +5,6 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
-#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -24,6 +23,9 @@ constexpr uint64_t kKeyCount = 1'000'000;
 struct Totals {
   double GetReadShare() const { return read_count / (seconds * kCapacity * (1 - kTradeShare)); }
   double GetTradeShare() const { return trade_count / (seconds * kCapacity * kTradeShare); }
+  double GetThroughputShare() const {
+    return (read_count + trade_count + late_count) / (seconds * kCapacity);
+  }
 
   double seconds = 0;
   double read_count = 0;  // These two have committed within 100 ms.
@@ -31,6 +33,7 @@ struct Totals {
   double late_count = 0;  // Committed later.
   double failed_count = 0;
   double slow_failure_count = 0;  // After more than 20 ms.
+  Duration max_latency{};
 };
 
 class OverloadScenario : public testing::Test {
@@ -41,10 +44,16 @@ class OverloadScenario : public testing::Test {
     DivideCapacity(1);
   }
 
-  void DivideCapacity(int divisor) {
+  void DivideCapacity(double divisor) {
     for (SimProgram* node : cluster_.nodes()) {
-      node->process->set_input_byte_cost(kInputByteCost * divisor);
+      node->process->set_input_byte_cost(
+          std::chrono::round<std::chrono::nanoseconds>(kInputByteCost * divisor));
     }
+  }
+  // Of every path, also between nodes.
+  void SetRoundTrip(Duration min_round_trip, Duration max_round_trip) {
+    cluster_.network().options().min_latency = min_round_trip / 2;
+    cluster_.network().options().max_latency = max_round_trip / 2;
   }
 
   void AddClients(size_t count) {
@@ -121,6 +130,7 @@ class OverloadScenario : public testing::Test {
     ++running_count_;
     return [&, this, start_time = process_.GetTime()](const Result& result) {
       const Duration latency = process_.GetTime() - start_time;
+      totals.max_latency = std::max(totals.max_latency, latency);
       if (result.is_committed()) {
         ++(latency > 100ms ? totals.late_count : prompt_count);
       } else {
@@ -160,32 +170,50 @@ class OpenLoopScenario : public OverloadScenario, public testing::WithParamInter
 
 TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
   ConnectClients(GetParam().client_count);
-  const Totals& onset = RunLoad(1s, GetParam().load);
+  const Totals& onset = RunLoad(700ms, GetParam().load);
+  const Totals& after_onset = RunLoad(300ms, GetParam().load);
   const Totals& early = RunLoad(2s, GetParam().load);
   const Totals& steady = RunLoad(1s, GetParam().load);
   RunLoad(1s, 0.6);
   const Totals& recovered = RunLoad(500ms, 0.6);
   Drain();
   EXPECT_GT(onset.GetTradeShare(), 0.5);
+  EXPECT_GT(after_onset.GetReadShare(), 0.8);
+  EXPECT_GT(after_onset.GetTradeShare(), 0.8);
   for (const Totals* totals : {&early, &steady}) {
     EXPECT_GT(totals->GetReadShare(), 0.9);
     EXPECT_GT(totals->GetTradeShare(), 0.9);
   }
   EXPECT_LT(steady.slow_failure_count, 0.02 * steady.failed_count);
+  EXPECT_LT(steady.max_latency, 125ms);
+  EXPECT_LT(steady.late_count, (steady.read_count + steady.trade_count) / 100);
   EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
   ExpectNoFailover();
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
-                         testing::Values(Overload{1, 3}, Overload{60, 1.5}, Overload{60, 3},
+                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5}, Overload{60, 3},
                                          Overload{60, 10}, Overload{200, 3}));
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
   ConnectClients(60);
-  RunLoad(8s, 1.2);
-  const Totals& totals = RunLoad(4s, 1.2);
+  RunLoad(5s, 1.2);
+  const Totals& early = RunLoad(3s, 1.2);
+  const Totals& later = RunLoad(4s, 1.2);
   Drain();
-  EXPECT_GT(totals.GetTradeShare(), 0.8);
+  for (const Totals* totals : {&early, &later}) {
+    EXPECT_GT(totals->GetReadShare(), 0.8);
+    EXPECT_GT(totals->GetTradeShare(), 0.8);
+  }
+}
+
+TEST_F(OverloadScenario, LatencyDoesNotCreepUpInALongOverload) {
+  ConnectClients(20);
+  SetRoundTrip(15ms, 15ms);
+  RunLoad(25s, 2);
+  const Totals& totals = RunLoad(5s, 2);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.8);
 }
 
 TEST_F(OverloadScenario, KeepsGoodputAfterANodeIsKilled) {
@@ -201,12 +229,20 @@ TEST_F(OverloadScenario, KeepsGoodputAfterANodeIsKilled) {
 
 TEST_F(OverloadScenario, KeepsThroughputOnASlowNetwork) {
   ConnectClients(20);
-  cluster_.network().options().min_latency = 4ms;
-  cluster_.network().options().max_latency = 5ms;
+  SetRoundTrip(8ms, 10ms);
   RunLoad(2s, 3);
   const Totals& totals = RunLoad(2s, 3);
   Drain();
   EXPECT_GT(totals.GetReadShare(), 0.9);
+}
+
+TEST_F(OverloadScenario, KeepsThroughputWhenEveryCallIsLate) {
+  ConnectClients(1);
+  SetRoundTrip(60ms, 60ms);
+  RunLoad(3s, 3);
+  const Totals& totals = RunLoad(15s, 3);
+  Drain();
+  EXPECT_GT(totals.GetThroughputShare(), 0.7);
 }
 
 TEST_F(OverloadScenario, ClientThatSendsTooMuchDelaysNoOther) {
@@ -269,13 +305,12 @@ class ClosedLoopScenario : public OverloadScenario,
 TEST_P(ClosedLoopScenario, IsNeverRefused) {
   ConnectClients(GetParam().client_count);
   switches_clients_ = GetParam().switches_clients;
-  const Totals& totals = RunLoad(6s, 0, [this, step = 0]() mutable {
+  const Totals& totals = RunLoad(10s, 0, [this, step = 0]() mutable {
     if (step++ < 10) AddCallers(static_cast<size_t>(kCapacity) / 50);
   });
   Drain();
   EXPECT_EQ(totals.failed_count, 0);
-  EXPECT_GT(totals.read_count + totals.trade_count + totals.late_count,
-            0.9 * totals.seconds * kCapacity);
+  EXPECT_GT(totals.GetThroughputShare(), 0.9);
 }
 
 INSTANTIATE_TEST_SUITE_P(Clients, ClosedLoopScenario,
@@ -288,9 +323,10 @@ TEST_F(OverloadScenario, ClosedLoopThatGrowsGraduallyIsNeverRefused) {
   ConnectClients(1);
   const Totals& ramp =
       RunLoad(1s, 0, [this] { AddCallers(static_cast<size_t>(kCapacity) / 2000); });
-  const Totals& later = RunLoad(4s, 0);
+  const Totals& later = RunLoad(8s, 0);
   Drain();
   EXPECT_EQ(ramp.failed_count + later.failed_count, 0);
+  EXPECT_GT(later.GetThroughputShare(), 0.9);
 }
 
 TEST_F(OverloadScenario, ClosedLoopIsNoLongerRefusedAfterAnOverload) {
@@ -316,8 +352,7 @@ TEST_F(OverloadScenario, ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut) {
   Drain();
   EXPECT_GT(slowed.failed_count, 0);
   EXPECT_EQ(totals.failed_count, 0);
-  EXPECT_GT(totals.read_count + totals.trade_count + totals.late_count,
-            0.8 * totals.seconds * kCapacity);
+  EXPECT_GT(totals.GetThroughputShare(), 0.8);
 }
 
 TEST_F(OverloadScenario, KeepsGoodputAfterALastingLossOfCapacity) {
@@ -336,9 +371,10 @@ TEST_F(OverloadScenario, LossOfCapacityForThreeSecondsCausesNoRefusal) {
   RunLoad(1s, 0.7);
   DivideCapacity(2);
   const Totals& totals = RunLoad(3s, 0.7);
-  const double failed_count = totals.failed_count;
+  DivideCapacity(1);
+  const Totals& later = RunLoad(3s, 0.7);
   Drain();
-  ExpectKnownIssue(failed_count > 0, "overload-limits: refusals start within 3 s");
+  EXPECT_EQ(totals.failed_count + later.failed_count, 0);
 }
 
 // A round trip takes 10 ms. In each half second one disk stalls for 150 ms, which delays half of
@@ -346,8 +382,7 @@ TEST_F(OverloadScenario, LossOfCapacityForThreeSecondsCausesNoRefusal) {
 class SlowMinorityScenario : public OverloadScenario, public testing::WithParamInterface<size_t> {
  protected:
   Totals& RunSlowLoad(Duration duration, double load) {
-    cluster_.network().options().min_latency = 4ms;
-    cluster_.network().options().max_latency = 5ms;
+    SetRoundTrip(8ms, 10ms);
     return RunLoad(duration, load, [this] {
       SimStorage& storage = *cluster_.nodes()[step_ / 500 % kNodeCount]->storage;
       if (step_ % 500 == 0) storage.SetHealth(SimStorage::Health::kStalled);
@@ -389,11 +424,8 @@ TEST_P(SlowMinorityScenario, RecoversFromAColdStartAtFullLoad) {
   RunSlowLoad(7s, 0.8);
   const Totals& totals = RunSlowLoad(3s, 0.8);
   Drain();
-  const bool is_limited = totals.failed_count > 0 || totals.GetReadShare() <= 0.8 * 0.8;
-  // With several clients the symptom depends on the seed.
-  if (is_limited || GetParam() == 1) {
-    ExpectKnownIssue(is_limited, "overload-limits: the burst after a disk stall starts a limit");
-  }
+  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_GT(totals.GetReadShare(), 0.8 * 0.8);
 }
 
 INSTANTIATE_TEST_SUITE_P(ClientCounts, SlowMinorityScenario, testing::Values(1, 10, 60));
@@ -408,11 +440,12 @@ TEST_F(OverloadScenario, BulkOfCallsIsNeverRefused) {
 
 TEST_F(OverloadScenario, SlowDisksCauseNoRefusal) {
   ConnectClients(20);
+  RunLoad(1s, 0.5);
   for (SimProgram* node : cluster_.nodes()) {
-    node->storage->options().min_latency = 50ms;
-    node->storage->options().max_latency = 60ms;
+    node->storage->options().min_latency = 120ms;
+    node->storage->options().max_latency = 120ms;
   }
-  const Totals& totals = RunLoad(4s, 0.5);
+  const Totals& totals = RunLoad(5s, 0.5);
   Drain();
   EXPECT_GT(totals.late_count, 0);
   EXPECT_EQ(totals.failed_count, 0);
@@ -448,15 +481,47 @@ TEST_F(StalledNodesScenario, KeepMostOfTheThroughputInAnOverload) {
   EXPECT_GT(totals.GetReadShare(), 0.7 * 0.8);
 }
 
-TEST_F(OverloadScenario, FailoverCausesNoRefusal) {
-  ConnectClients(20);
+class BurstScenario : public OverloadScenario, public testing::WithParamInterface<size_t> {};
+
+// Each slowdown leaves a queue of about 70 ms. A limit must not delay many more calls than that.
+TEST_P(BurstScenario, SlowdownsAtHighLoadDelayFewCalls) {
+  ConnectClients(GetParam());
+  RunLoad(1s, 0.85);
+  for (int index = 0; index < 3; ++index) {
+    DivideCapacity(5);
+    RunLoad(100ms, 0.85);
+    DivideCapacity(1);
+    RunLoad(900ms, 0.85);
+  }
+  Drain();
+  double late_count = 0;
+  for (const Totals& totals : totals_) {
+    late_count += totals.late_count;
+    EXPECT_EQ(totals.failed_count, 0);
+  }
+  EXPECT_LT(late_count, 3 * 0.15 * kCapacity);
+  ExpectNoFailover();
+}
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, BurstScenario, testing::Values(1, 100));
+
+class FailoverLoadScenario : public OverloadScenario, public testing::WithParamInterface<size_t> {};
+
+// The other nodes have half of the cluster's capacity, so the load is 1.4 times theirs.
+TEST_P(FailoverLoadScenario, FailoverCausesNoRefusal) {
+  ConnectClients(GetParam());
+  RunLoad(1s, 0.7);
   cluster_.nodes()[1]->process->Pause();
-  const Totals& paused = RunLoad(1200ms, 0.65);
+  DivideCapacity(2.0 * (kNodeCount - 1) / kNodeCount);
+  const Totals& paused = RunLoad(1200ms, 0.7);
   cluster_.nodes()[1]->process->Resume();
-  const Totals& resumed = RunLoad(3s, 0.65);
+  DivideCapacity(1);
+  const Totals& resumed = RunLoad(3s, 0.7);
   Drain();
   EXPECT_EQ(paused.failed_count + resumed.failed_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(ClientCounts, FailoverLoadScenario, testing::Values(1, 20));
 
 }  // namespace
 }  // namespace pairkv::overload_test
