@@ -55,6 +55,8 @@ enum class PlantedBug {
   kRecoveryIgnoresSuffix,      // It leaves out the entries of a log-only copy.
   kRestoreKeepsVersions,       // A restored cluster has no version offset.
   kSuffixStartsAtOwnPosition,  // A survivor omits the entries that its partner may lack.
+  kReceiptIgnoresRejection,    // A backup sends a receipt for a batch of an epoch that it has left.
+  kReceiptCommitsEntries,      // A receipt also releases a read of an uncommitted value.
   kStableBeforeSync,           // An entry counts as stable once the backup has it in memory.
   kBaseDropsItsCopy,           // The base deletes its copy while the backup is log-only.
   kDropSpareCopy,              // So does a replaced backup whose image is complete.

@@ -83,6 +83,9 @@ bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view pa
     case MessageType::kBatchAck:
       return DecodeAndHandle<BatchAck>(
           payload, [&](const BatchAck& ack) { return replicator_.OnBatchAck(peer, ack); });
+    case MessageType::kReceipt:
+      return DecodeAndHandle<Receipt>(
+          payload, [&](const Receipt& receipt) { replicator_.OnReceipt(peer, receipt); });
     case MessageType::kBackupRestarted:
       return DecodeAndHandle<BackupRestarted>(payload, [&](const BackupRestarted& restart) {
         replicator_.OnBackupRestarted(peer, restart.incarnation);

@@ -34,6 +34,7 @@ enum class MessageType : uint8_t {
   kLogOnlyCopy = 25,
   kBackupRestarted = 26,
   kSuffixChunk = 27,
+  kReceipt = 51,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,

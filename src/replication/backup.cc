@@ -72,8 +72,14 @@ bool Backup::OnBatch(NodeId peer, const Batch& batch) {
     }
   }
   std::deque<PendingAck>& acks = pending_acks_[peer];
+  pending.has_rejection =
+      !pending.ack.rejected.empty() || (!acks.empty() && acks.back().has_rejection);
   acks.push_back(std::move(pending));
   SendDurableAcks(peer, acks);
+  if (batch.needs_receipt() && !acks.empty() &&
+      (!acks.back().has_rejection || IsPlanted(PlantedBug::kReceiptIgnoresRejection))) {
+    peers_.Send(peer, Receipt{batch.sequence});
+  }
   return true;
 }
 

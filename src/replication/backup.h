@@ -35,6 +35,7 @@ class Backup {
   struct PendingAck {
     LogPosition log_position = 0;
     BatchAck ack;
+    bool has_rejection = false;  // In `ack`, or in one that was pending when it was queued.
   };
 
   // The entries from one process of a primary.

@@ -33,6 +33,8 @@ struct Batch {
   static constexpr uint8_t kNeedsSync = 1;
   // Always set: release 0.2.1 reads the fields after `items` only with this flag.
   static constexpr uint8_t kHasIncarnations = 2;
+  // Reads wait for the batch; see Receipt. Earlier releases ignore this flag.
+  static constexpr uint8_t kNeedsReceipt = 4;
   uint64_t sequence = 0;
   uint8_t flags = kHasIncarnations;
   std::string_view items;  // Concatenated, without a count.
@@ -43,6 +45,7 @@ struct Batch {
   PAIRKV_FIELDS(sequence, flags, items, primary_incarnation, backup_incarnation, stable_sequence)
 
   bool needs_sync() const { return (flags & kNeedsSync) != 0; }
+  bool needs_receipt() const { return (flags & kNeedsReceipt) != 0; }
 };
 
 // Replaces the acknowledgement of a Batch for an earlier incarnation.
@@ -68,6 +71,15 @@ struct BatchAck {
   // See MemoryLimiter::EncodeBackupState.
   uint64_t growth_level = 0;
   PAIRKV_FIELDS(sequence, rejected, mismatched, growth_level)
+};
+
+// Precedes a BatchAck that waits for a sync. The backup has rejected no item of this batch, or of an
+// earlier one whose BatchAck is pending. It says nothing about durability. If it is not sent or is
+// lost, the BatchAck replaces it.
+struct Receipt {
+  static constexpr MessageType kType = MessageType::kReceipt;
+  uint64_t sequence = 0;
+  PAIRKV_FIELDS(sequence)
 };
 
 // A piece of the image that the next CopyEnd installs.

@@ -37,6 +37,7 @@ Replicator::Replicator(NodeContext& context, PeerNetwork& peers,
       peers_(peers),
       on_rejected_(std::move(on_rejected)),
       batch_counter_(context.runtime.counters().Get("replication_batches")),
+      receipt_counter_(context.runtime.counters().Get("replication_receipts")),
       flush_timer_(context.runtime, [this] { FlushDueLinks(); }),
       supervision_timer_(context.runtime, [this] { SuperviseLinks(); }) {}
 
@@ -195,8 +196,18 @@ bool Replicator::OnBatchAck(NodeId peer, const BatchAck& ack) {
   }
   ++link->acked_count;
   SendBatches(*link);
+  CompleteReads(*link, batch);
   CompleteBatches(*link);
   return true;
+}
+
+void Replicator::OnReceipt(NodeId peer, const Receipt& receipt) {
+  const Link* link = FindLink(peer);
+  if (link == nullptr || link->sealed.empty()) return;
+  const uint64_t index = receipt.sequence - link->sealed.front()->sequence;
+  if (index >= link->sealed.size()) return;
+  ++receipt_counter_;
+  CompleteReads(*link, *link->sealed[index]);
 }
 
 void Replicator::OnPeerReset(NodeId peer) {
@@ -241,6 +252,13 @@ CommitWaiters& Replicator::RequestCommit(Bucket& bucket, size_t payload_bytes) {
   Link& link = GetLink(bucket);
   MarkDue(link);
   return RetainWaiter(link, *link.open, payload_bytes);
+}
+
+CommitWaiters& Replicator::RequestReadConfirmation(Bucket& bucket, size_t payload_bytes) {
+  CommitWaiters& waiters = RequestCommit(bucket, payload_bytes);
+  return IsCommitted(bucket) || IsPlanted(PlantedBug::kReceiptCommitsEntries)
+             ? GetLink(bucket).open->read_waiters
+             : waiters;
 }
 
 CommitWaiters& Replicator::RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes) {
@@ -327,7 +345,8 @@ void Replicator::FlushDueLinks() {
     due_links_.pop_back();
     link.is_due = false;
     if (link.has_ended_epochs) FailEndedWaiters(link);
-    if (link.open->needs_sync || !link.open->waiters.empty()) SealBatch(link);
+    const PendingBatch& open = *link.open;
+    if (open.needs_sync || !open.waiters.empty() || !open.read_waiters.empty()) SealBatch(link);
     if (IsPlanted(PlantedBug::kAcknowledgeOneCopy)) CompleteBatches(link);
   }
 }
@@ -347,6 +366,7 @@ void Replicator::SealBatch(Link& link) {
   batch.seal_time = context_.runtime.GetTime();
   // The next batch is probably as large, and its buffers were last used milliseconds ago.
   link.open->waiters.PrefetchSpace(batch.waiters.byte_count());
+  link.open->read_waiters.PrefetchSpace(batch.read_waiters.byte_count());
   if (batch.needs_sync) {
     TakeLazyWaiters(link, batch);
     link.lazy_deadline = Time::max();
@@ -386,8 +406,9 @@ void Replicator::SendBatches(Link& link) {
     }
     const PendingBatch& batch = *link.sealed[link.sent_count];
     const std::string_view items = batch.block->items();
-    const auto flags =
-        static_cast<uint8_t>((batch.needs_sync ? Batch::kNeedsSync : 0) | Batch::kHasIncarnations);
+    uint8_t flags = Batch::kHasIncarnations;
+    if (batch.needs_sync) flags |= Batch::kNeedsSync;
+    if (!batch.read_waiters.empty()) flags |= Batch::kNeedsReceipt;
     link.needs_resend =
         !peers_.Send(link.peer, Batch{batch.sequence, flags, items, context_.self.incarnation,
                                       link.incarnation, link.stable_sequence});
@@ -419,6 +440,14 @@ void Replicator::MarkStable(Link& link, const PendingBatch& batch) {
   link.stable_sequence = batch.sequence;
   // On a link that then falls idle, one more batch lets the backup free these entries.
   if (link.unannounced_stable_bytes > kMaxIdleBatchBytes) MarkLazy(link);
+}
+
+void Replicator::CompleteReads(const Link& link, PendingBatch& batch) {
+  batch.read_waiters.Visit([&](const Waiter& waiter) {
+    const bool has_ended = link.has_ended_epochs && HasEnded(waiter.bucket());
+    waiter.Call(has_ended ? CommitStatus::kEpochEnded : CommitStatus::kCommitted);
+  });
+  batch.read_waiters.Reset(kMaxIdleBatchBytes);
 }
 
 void Replicator::CompleteBatches(Link& link) {
@@ -470,7 +499,11 @@ void Replicator::FailEndedWaiters(Link& link) {
       (HasEnded(waiter.bucket()) ? ended : waiters).Add(waiter);
     });
   };
-  for (const auto& batch : link.sealed) extract_ended(batch->waiters);
+  for (const auto& batch : link.sealed) {
+    extract_ended(batch->read_waiters);
+    extract_ended(batch->waiters);
+  }
+  extract_ended(link.open->read_waiters);
   extract_ended(link.open->waiters);
   extract_ended(link.lazy_waiters);
   if (link.bucket_count == 0) ResetLink(link);

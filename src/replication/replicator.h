@@ -68,6 +68,13 @@ class Replicator {
   void WhenCommitted(Bucket& bucket, std::string_view payload, const CommitCallback auto& done) {
     RequestCommit(bucket, payload.size()).Add({bucket.id, bucket.primary_epoch}, payload, done);
   }
+  // As WhenCommitted, but if IsCommitted is true, it waits for no sync, and may therefore overtake
+  // earlier callbacks. See journal/read-receipts.md.
+  void WhenReadConfirmed(Bucket& bucket, std::string_view payload,
+                         const CommitCallback auto& done) {
+    RequestReadConfirmation(bucket, payload.size())
+        .Add({bucket.id, bucket.primary_epoch}, payload, done);
+  }
   // As WhenCommitted without the confirmation, so it needs no further batch. IsCommitted is false.
   void WhenEntriesCommitted(Bucket& bucket, std::string_view payload,
                             const CommitCallback auto& done) {
@@ -108,6 +115,7 @@ class Replicator {
 
   // Returns false if `ack` skips a batch.
   bool OnBatchAck(NodeId peer, const BatchAck& ack);
+  void OnReceipt(NodeId peer, const Receipt& receipt);
   void OnBackupRestarted(NodeId peer, Incarnation incarnation);
   void OnPeerReset(NodeId peer);
   void OnDurable();
@@ -122,6 +130,7 @@ class Replicator {
     size_t item_bytes = 0;  // `retained_bytes` without the waiters and their results.
     std::shared_ptr<EntryWindow::Block> block;  // Null until the batch is sealed.
     CommitWaiters waiters;
+    CommitWaiters read_waiters;  // They need only the Receipt or the BatchAck.
     std::vector<BucketEpoch> mismatched;
   };
   struct Link {
@@ -156,7 +165,8 @@ class Replicator {
   Verdict AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const;
   CommitWaiters& RetainWaiter(Link& link, PendingBatch& batch, size_t payload_bytes);
   std::unique_ptr<PendingBatch> OpenBatch(Link& link);
-  // These three return the queue for a new waiter.
+  // These four return the queue for a new waiter.
+  CommitWaiters& RequestReadConfirmation(Bucket& bucket, size_t payload_bytes);
   CommitWaiters& RequestCommit(Bucket& bucket, size_t payload_bytes);
   CommitWaiters& JoinLastBatch(const Bucket& bucket, size_t payload_bytes);
   CommitWaiters& RequestLazyCommit(Bucket& bucket);
@@ -188,6 +198,7 @@ class Replicator {
   void SendBatches(Link& link);
   void SetUnackedBytes(Link& link, size_t byte_count);
   void ResendBatches(Link& link);
+  void CompleteReads(const Link& link, PendingBatch& batch);
   void CompleteBatches(Link& link);
   void MarkStable(Link& link, const PendingBatch& batch);
   bool HasLogOnlyBackup(const Bucket& bucket) const;
@@ -211,6 +222,7 @@ class Replicator {
   DurationHistogram& ack_durations_ = context_.runtime.counters().GetHistogram("replication_ack");
   DurationHistogram& commit_durations_ =
       context_.runtime.counters().GetHistogram("replication_commit");
+  uint64_t& receipt_counter_;
   Timer flush_timer_;
   Timer supervision_timer_;
   DigestQueue digests_{context_, [this](Bucket& bucket) { SendDigestSlice(bucket); }};

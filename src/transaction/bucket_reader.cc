@@ -42,7 +42,7 @@ const PreparedWrite* BucketReader::ReadBucket(const Caller& caller, Bucket& buck
   const auto& evaluation = std::get<Evaluation>(result);
   if (freshness == Freshness::kConfirmed ||
       (!evaluation.verdict.ok() && !IsPlanted(PlantedBug::kUnconfirmedFailure))) {
-    context_.RespondWhenCommitted(bucket, caller, evaluation, /*has_written=*/false);
+    context_.RespondConfirmed(bucket, caller, evaluation);
   } else if (freshness == Freshness::kProvisional && evaluation.verdict.ok() &&
              !context_.replicator.IsCommitted(bucket) &&
              context_.RespondProvisionally(bucket, caller, {{}, evaluation.body})) {

@@ -38,6 +38,15 @@ void TransactionContext::RespondWhenCommitted(Bucket& bucket, const Caller& call
                            MakeResponder(bucket, caller, evaluation, has_written));
 }
 
+void TransactionContext::RespondConfirmed(Bucket& bucket, const Caller& caller,
+                                          const Evaluation& evaluation) {
+  if (IsPlanted(PlantedBug::kNoReadConfirmation)) {
+    return RespondWhenCommitted(bucket, caller, evaluation, /*has_written=*/false);
+  }
+  replicator.WhenReadConfirmed(bucket, evaluation.body,
+                               MakeResponder(bucket, caller, evaluation, /*has_written=*/false));
+}
+
 void TransactionContext::RespondUnconfirmed(Bucket& bucket, const Caller& caller,
                                             const Evaluation& evaluation) {
   if (replicator.IsCommitted(bucket) || IsPlanted(PlantedBug::kUnconfirmedUncommittedRead)) {

@@ -29,6 +29,8 @@ class TransactionContext {
   // `has_written` says whether the request appended a write.
   void RespondWhenCommitted(Bucket& bucket, const Caller& caller, const Evaluation& evaluation,
                             bool has_written);
+  // The same for a read, which does not wait for the syncs of other buckets.
+  void RespondConfirmed(Bucket& bucket, const Caller& caller, const Evaluation& evaluation);
   // The same for a read whose epoch needs no confirmation.
   void RespondUnconfirmed(Bucket& bucket, const Caller& caller, const Evaluation& evaluation);
   // Replies at once to an `evaluation` with one result, and returns the ProvisionalVersion that it
