@@ -42,28 +42,29 @@ class MemoryPool {
 
   size_t limit_bytes() const { return limit_bytes_; }
   size_t charged_bytes() const { return charged_bytes_; }
-  // Buffers that come and go leave about half their size in free blocks that the allocator keeps.
   // The result exceeds the capacity if admitted work has grown, or the capacity has fallen.
-  size_t GetUsedBytes() const { return charged_bytes_ + charged_bytes_ / 2; }
+  size_t GetUsedBytes() const { return AddAllocatorSlack(charged_bytes_); }
   size_t GetCapacityBytes() const { return ComputeCapacityBytes(overhead_bytes_); }
   // Work that needs more than this cannot run until data is deleted.
   size_t GetMaxCapacityBytes() const { return ComputeCapacityBytes(kProcessOverheadBytes); }
   size_t GetFreeBytes() const { return SubtractSaturating(GetCapacityBytes(), GetUsedBytes()); }
 
   // Returns how much more an owner of `owned_bytes` may be admitted. No owner grows beyond what
-  // stays free, so N stalled owners leave at least 2 / (3N + 2) of the capacity to the others.
+  // stays free, so N stalled owners leave at least 1 / (N + 1) of the capacity to the others.
   size_t GetAvailableBytes(size_t owned_bytes) const {
-    return SubtractSaturating(GetFreeBytes(), owned_bytes);
+    return SubtractSaturating(GetFreeBytes(), AddAllocatorSlack(owned_bytes));
   }
   // Returns true if an owner of `owned_bytes` must not start even small work. Up to
   // `guaranteed_bytes` it may, so that it makes progress whatever the others hold.
   bool ExceedsShare(size_t owned_bytes, size_t guaranteed_bytes) const {
-    return owned_bytes > guaranteed_bytes && owned_bytes > GetFreeBytes();
+    return owned_bytes > guaranteed_bytes && AddAllocatorSlack(owned_bytes) > GetFreeBytes();
   }
 
  private:
   friend class MemoryAccount;
 
+  // Buffers that come and go leave about half their size in free blocks that the allocator keeps.
+  static size_t AddAllocatorSlack(size_t byte_count) { return byte_count + byte_count / 2; }
   size_t ComputeCapacityBytes(size_t overhead_bytes) const {
     return std::max(SubtractSaturating(limit_bytes_, data_bytes_ + overhead_bytes),
                     kMinCapacityBytes);

@@ -14,6 +14,11 @@ constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr uint64_t kLargeSuffixesFlag = 4;
 constexpr uint64_t kMoveBehindFlag = 8;
+// The higher bits have the pool's capacity in units of kPoolUnitBytes, rounded up. They are 0 above
+// kMaxPoolUnitCount, which no link can fill, and in the state of a node of 0.2.0.
+constexpr uint64_t kPoolUnitFactor = 16;
+constexpr size_t kPoolUnitBytes = size_t{8} << 20U;
+constexpr size_t kMaxPoolUnitCount = 1023;
 constexpr Duration kBacklogLimitTimeout = std::chrono::seconds(8);
 constexpr size_t kSmallImageDivisor = 32;
 // A trim copies them into an undo record, and into each image that is being encoded.
@@ -74,13 +79,22 @@ uint64_t MemoryLimiter::EncodeBackupState() const {
   if (has_large_suffixes) CountSuffixBytes();
   const bool is_move_behind = std::ranges::any_of(
       backlog_limits_, [this](const auto& entry) { return ExceedsBacklogLimit(entry.first); });
+  const size_t unit_count =
+      (runtime_.memory_pool().GetMaxCapacityBytes() + kPoolUnitBytes - 1) / kPoolUnitBytes;
   return static_cast<uint64_t>(GetGrowthLevel()) | (is_move_behind ? kMoveBehindFlag : 0) |
-         (has_large_suffixes ? kLargeSuffixesFlag : 0);
+         (has_large_suffixes ? kLargeSuffixesFlag : 0) |
+ (unit_count <= kMaxPoolUnitCount ? unit_count * kPoolUnitFactor : 0);
 }
 
 void MemoryLimiter::SetBackupState(NodeId backup, uint64_t state) {
   if (backup >= backup_states_.size()) backup_states_.resize(backup + 1);
   backup_states_[backup] = state;
+}
+
+std::optional<size_t> MemoryLimiter::FindBackupPoolBytes(NodeId backup) const {
+  if (backup >= backup_states_.size() || !backup_states_[backup]) return std::nullopt;
+  const size_t unit_count = GetBackupState(backup) / kPoolUnitFactor;
+  return unit_count == 0 ? kUnlimitedMemoryBytes : unit_count * kPoolUnitBytes;
 }
 
 size_t MemoryLimiter::GetGrowthLimitBytes() const {

@@ -26,10 +26,12 @@ class MemoryLimiter {
   void UpdateReserve();
   // `limits` may change later, and outlives each use of this object.
   void SetControllerLimits(const GrowthLimits& limits) { controller_limits_ = &limits; }
-  // Returns BatchAck::growth_level: the GrowthLevel, and flags for large
-  // suffixes and for a move that is behind.
+  // Returns BatchAck::growth_level: the GrowthLevel, flags for large suffixes and for a move that
+  // is behind, and MemoryPool::GetMaxCapacityBytes.
   uint64_t EncodeBackupState() const;
   void SetBackupState(NodeId backup, uint64_t state);
+  // Returns the capacity of the MemoryPool of `backup`, or nothing until its first BatchAck.
+  std::optional<size_t> FindBackupPoolBytes(NodeId backup) const;
 
   const MemoryBudget& budget() const { return budget_; }
   size_t GetGrowthLimitBytes() const;
@@ -76,7 +78,7 @@ class MemoryLimiter {
   void MeasureOverhead();
   bool HasMoveSuffix(const Bucket& bucket) const;
   uint64_t GetBackupState(NodeId backup) const {
-    return backup < backup_states_.size() ? backup_states_[backup] : 0;
+    return backup < backup_states_.size() ? backup_states_[backup].value_or(0) : 0;
   }
   size_t GetDataGrowthLimitBytes() const;
   GrowthLevel GetBackupLevel(const Bucket& bucket) const;
@@ -103,7 +105,7 @@ class MemoryLimiter {
   const GrowthLimits no_limits_;
   const GrowthLimits* controller_limits_ = &no_limits_;
   size_t min_growth_limit_bytes_ = kUnlimitedMemoryBytes;  // For any number of copies.
-  std::vector<uint64_t> backup_states_;                    // By node ID.
+  std::vector<std::optional<uint64_t>> backup_states_;                    // By node ID.
 };
 
 }  // namespace pairkv

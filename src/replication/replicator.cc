@@ -17,10 +17,12 @@ constexpr size_t kMaxBatchBytes = size_t{1} << 20U;
 constexpr size_t kMaxHeldBatchBytes = size_t{16} << 20U;
 constexpr size_t kMaxLinkBytes = size_t{64} << 20U;
 constexpr size_t kMaxUnsyncedBytes = size_t{256} << 20U;
-// The unacknowledged batches of all links take at most this part of the MemoryPool. That bounds
-// their copies in the connections, and in the memory of backups that have as many links.
+// The unacknowledged batches of all links take at most this part of the MemoryPool, of this node
+// and of each backup. That bounds their copies in the connections and in the backups.
 constexpr size_t kSendWindowDivisor = 16;
 constexpr size_t kMinSendWindowBytes = size_t{2} << 20U;
+// An entry is in the backup's input, window and log at once, and one more copy is its margin.
+constexpr size_t kBackupCopyCount = 4;
 constexpr size_t kWaiterOverheadBytes = 256;
 constexpr size_t kMaxFreeBatches = 64;
 // Of one entry. Larger preimages would delay the other buckets of their link.
@@ -57,10 +59,16 @@ bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
 
 Verdict Replicator::AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const {
   const MemoryPool& pool = account_.pool();
-  if (byte_count > GetMaxMessageBytes(pool, kEntryCopyCount)) {
+  const size_t max_backup_bytes = context_.memory.FindBackupPoolBytes(bucket.backup_node).value_or(kUnlimitedMemoryBytes) / kBackupCopyCount;
+  if (byte_count > std::min(GetMaxMessageBytes(pool, kEntryCopyCount), max_backup_bytes)) {
     return {ReplyCode::kInvalid, ErrorCode::kBucketFull};
   }
-  if (byte_count <= GetAdmissibleBytes(pool, GetPendingBytes(bucket), kEntryCopyCount)) return {};
+  // One batch may hold all pending entries, and is sent whole.
+  const size_t pending_bytes = GetPendingBytes(bucket);
+  if (byte_count <= GetAdmissibleBytes(pool, pending_bytes, kEntryCopyCount) &&
+      byte_count + pending_bytes <= max_backup_bytes) {
+    return {};
+  }
   context_.CountEvent("large_entries_refused");
   return {ReplyCode::kOverloaded};
 }
@@ -401,7 +409,7 @@ void Replicator::SendBatches(Link& link) {
   for (; !link.needs_resend && link.sent_count < link.sealed.size(); ++link.sent_count) {
     if (link.unacked_bytes > kMinSendWindowBytes &&
         link.unacked_bytes * kSendWindowDivisor * all_links_.size() >
-            account_.pool().GetCapacityBytes()) {
+            std::min(account_.pool().GetCapacityBytes(), context_.memory.FindBackupPoolBytes(link.peer).value_or(0))) {
       return;
     }
     const PendingBatch& batch = *link.sealed[link.sent_count];

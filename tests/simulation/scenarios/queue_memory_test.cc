@@ -65,6 +65,45 @@ TEST_F(QueueMemoryScenario, SuffixesOfAllLogOnlyCopiesShareOneLimit) {
   }
 }
 
+TEST(SmallBackupScenario, LargePrimariesStayWithinItsPool) {
+  Scenario scenario(/*bucket_count=*/280);
+  SimCluster& cluster = scenario.cluster();
+  SimProgram& backup = *cluster.nodes()[0];
+  backup.memory_limit_bytes = kLimitBytes;
+  cluster.KillProgram(backup);
+  cluster.StartProgram(backup);
+  cluster.RunFor(seconds(20));
+  std::map<NodeId, std::string> keys;
+  while (keys.size() < 4) {
+    const std::string key = scenario.FindKey([&](const Route& route) {
+      return route.backup.node == 0 && !keys.contains(route.primary.node);
+    });
+    keys[scenario.GetRoute(key).primary.node] = key;
+  }
+  backup.storage->options().min_latency = std::chrono::milliseconds(60);
+  backup.storage->options().max_latency = std::chrono::milliseconds(60);
+  const std::string value(kMebibyte / 10, 'x');
+  size_t running_count = 0;
+  size_t committed_count = 0;
+  for (int index = 0; index < 300; ++index) {
+    for (const auto& [primary, key] : keys) {
+      ++running_count;
+      scenario.GetClient(0).client->Execute({MakeSet(key, value)}, {}, [&](const Result& result) {
+        --running_count;
+        committed_count += result.is_committed() ? 1 : 0;
+      });
+    }
+  }
+  const MemoryPool& pool = backup.process->memory_pool();
+  size_t max_used_bytes = 0;
+  while (running_count > 0) {
+    cluster.RunFor(std::chrono::milliseconds(1));
+    max_used_bytes = std::max(max_used_bytes, pool.GetUsedBytes());
+  }
+  EXPECT_LT(max_used_bytes, pool.GetCapacityBytes());
+  EXPECT_EQ(committed_count, 300 * keys.size());
+}
+
 TEST_F(QueueMemoryScenario, PrimariesOfOneLogOnlyBackupShareItsLimit) {
   scenario_.network().set_frame_hook([](const SimFrame& frame) {
     return frame.type == MessageType::kImageChunk ? FrameAction::kHold : FrameAction::kDeliver;

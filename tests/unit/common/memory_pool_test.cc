@@ -39,8 +39,7 @@ TEST(MemoryPoolTest, StalledOwnersLeaveAShareToTheOthers) {
         has_grown = true;
       }
     }
-    EXPECT_GE(pool.GetAvailableBytes(0) + kMebibyte,
-              2 * pool.GetCapacityBytes() / (3 * owner_count + 2));
+    EXPECT_GE(pool.GetAvailableBytes(0) + kMebibyte, pool.GetCapacityBytes() / (owner_count + 1));
   }
 }
 

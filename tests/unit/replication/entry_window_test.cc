@@ -41,6 +41,7 @@ TEST(EntryWindowTest, ABatchAndTheWindowShareOneChargedCopyOfAnEntry) {
   const std::string_view stored_entry = window.ListRecords(offset).at(0).entry;
   EXPECT_TRUE(stored_entry == entry);
   EXPECT_EQ(stored_entry.end(), block->items().end());
+  EXPECT_GE(pool.charged_bytes(), entry.size());
   EXPECT_LT(pool.charged_bytes(), entry.size() + entry.size() / 4);
 
   window.ReleaseBlock(std::move(block));
