@@ -25,7 +25,8 @@ existing measurement of the heap lowers it by whatever is neither data nor charg
 copies cannot deadlock on the pool. They only make the node refuse new work sooner.
 
 **No owner is admitted beyond what stays free.** This is the dynamic threshold of shared-memory switches, and needs no list of owners. The
-owners are each link, the log, each client's session, each queue of waiting requests, and each image. A link or a queue may always have 1 MiB, so
+owners are each link, the log, each client's session, each queue of waiting requests, and each image. Both sides of that
+comparison include the allocator's slack, so N stalled owners leave 1 / (N + 1). A link or a queue may always have 1 MiB, so
 small requests and deletions run in an overdrawn pool.
 
 | Work | Is admitted | Otherwise |
@@ -43,8 +44,10 @@ margin: a node is never quite idle, so a message just below an exact limit would
 the window share it by a reference count. That also removes one `memcpy` for each entry, and the window's single doubling buffer.
 
 The connection still copies what it sends. A send window bounds that: a link has at most a 16th of the pool, divided by the number of links,
-unacknowledged, and at least 2 MiB. It also bounds what a backup must hold, if that node has as much memory and as many links. A
-credit in each acknowledgement would cover unequal nodes, and was not built. The log's copy is in aligned memory for direct writes, and
+unacknowledged, and at least 2 MiB. The pool is the smaller one of the two nodes: each acknowledgement has the backup's capacity in bits
+that 0.2.1 ignores, and an entry may take a quarter of that. The first version assumed equal nodes. In `SmallBackupScenario`, four large primaries
+then charged a backup with a slow disk 398 MiB of its 191; now 118. A batch is sent whole, so the input of one loop iteration can exceed the
+window, and so can one large entry before a link's first acknowledgement. The log's copy is in aligned memory for direct writes, and
 lasts until the sync. An undo record holds the old value, not the entry.
 
 ## What the first version missed

@@ -15,7 +15,7 @@ constexpr size_t kQueueLimitDivisor = 16;
 constexpr uint64_t kLargeSuffixesFlag = 4;
 constexpr uint64_t kMoveBehindFlag = 8;
 // The higher bits have the pool's capacity in units of kPoolUnitBytes, rounded up. They are 0 above
-// kMaxPoolUnitCount, which no link can fill, and in the state of a node of 0.2.0.
+// kMaxPoolUnitCount, which no link can fill, and in the state of a node of 0.2.1.
 constexpr uint64_t kPoolUnitFactor = 16;
 constexpr size_t kPoolUnitBytes = size_t{8} << 20U;
 constexpr size_t kMaxPoolUnitCount = 1023;
