@@ -96,9 +96,10 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
   backlog_.RecordExcessCall(now);
   if (backlog_.is_refusing()) return RefuseCall(call);
   Queue& queue = queues_[node];
-  // A call that a node has refused has waited before.
-  const bool is_oldest = !queue.empty() && call.start_time() < queue.front()->start_time();
-  is_oldest ? queue.PushFront(call.entry().credit_hook) : queue.PushBack(call.entry().credit_hook);
+  // A call that a node has refused has waited before, and joins the end that is nearer in age.
+  const bool is_old = !queue.empty() && call.start_time() - queue.front()->start_time() <
+                                            queue.back()->start_time() - call.start_time();
+  is_old ? queue.PushFront(call.entry().credit_hook) : queue.PushBack(call.entry().credit_hook);
   ++waiting_count_;
   last_queued_node_ = node;
   ScheduleService(credits_.GetWaitDuration(node, now, PrefersNewCalls(queue)));
@@ -108,17 +109,22 @@ bool CreditQueue::PrefersNewCalls(const Queue& queue) const {
   const Call* oldest = queue.front();
   if (oldest == nullptr || runtime_.GetTime() - oldest->start_time() <= kMaxPromptWait)
     return false;
-  return IsGrowing(queue) || (!backlog_.is_constant() && ComputeTokenCount(queue) == 1);
+  return IsGrowing(queue) || (!backlog_.is_constant() && !IsStarving(queue));
 }
 
 bool CreditQueue::IsGrowing(const Queue& queue) const {
   return backlog_.IsProbablyGrowing() || runtime_.GetTime() < queue.growth_end_time;
 }
 
+bool CreditQueue::IsStarving(const Queue& queue) const {
+  return GetElapsedShare(*queue.front(), runtime_.GetTime()) > kStarvationShare &&
+         !IsGrowing(queue);
+}
+
 double CreditQueue::ComputeTokenCount(const Queue& queue) const {
-  const double share = GetElapsedShare(*queue.front(), runtime_.GetTime());
   // The discount of a call that a node has refused would sustain that node's queue.
-  if (share <= kStarvationShare || IsGrowing(queue) || queue.front()->entry().is_started) return 1;
+  if (!IsStarving(queue) || queue.front()->entry().is_started) return 1;
+  const double share = GetElapsedShare(*queue.front(), runtime_.GetTime());
   return std::pow(kStarvationShare / share, kDiscountExponent);
 }
 

@@ -52,7 +52,9 @@ class CreditQueue {
   // Returns true if the calls of `queue` get only the credit that new calls leave.
   bool PrefersNewCalls(const Queue& queue) const;
   bool IsGrowing(const Queue& queue) const;
-  // Returns what the oldest call of `queue` is charged. Below 1, it is about to time out.
+  // Returns true if the oldest call of `queue` nears its timeout, and goes first.
+  bool IsStarving(const Queue& queue) const;
+  // Returns what that call is charged.
   double ComputeTokenCount(const Queue& queue) const;
   void GrantCredit(Call& call, std::span<const NodeId> nodes, double token_count = 1);
   void RefuseCall(Call& call);

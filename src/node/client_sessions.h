@@ -15,7 +15,9 @@
 
 namespace pairkv {
 
-class ClientSessions final : public Responder, private SessionBuffers::Handler, private AdmissionController::Handler {
+class ClientSessions final : public Responder,
+                             private SessionBuffers::Handler,
+                             private AdmissionController::Handler {
  public:
   class Handler {
    public:
@@ -114,7 +116,8 @@ class ClientSessions final : public Responder, private SessionBuffers::Handler, 
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");
   uint64_t& overload_request_count_ = context_.runtime.counters().Get("requests_in_overload");
-  uint64_t& refused_request_count_ = context_.runtime.counters().Get("requests_refused_by_queue_delay");
+  uint64_t& refused_request_count_ =
+      context_.runtime.counters().Get("requests_refused_by_queue_delay");
   bool is_stopping_ = false;
   Callback on_idle_;
   Timer shutdown_timer_{context_.runtime, [this] { ContinueShutdown(); }};

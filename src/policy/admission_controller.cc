@@ -129,7 +129,8 @@ void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
   const double error = std::min(ComputeError(delay_seconds), kMaxError);
   if (error >= 0) {
     below_target_duration_ /= 2;
-  } else if (below_target_duration_ < kGainGrowthDelay || mean_total_rate_ <= kRisingLoadFactor * sustained_rate_) {
+  } else if (below_target_duration_ < kGainGrowthDelay ||
+             mean_total_rate_ <= kRisingLoadFactor * sustained_rate_) {
     below_target_duration_ += elapsed;
   }
   const double overtime_seconds = ConvertToSeconds(below_target_duration_ - kGainGrowthDelay);

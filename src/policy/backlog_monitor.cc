@@ -41,7 +41,8 @@ bool BacklogMonitor::IsProbablyGrowing() const {
 
 void BacklogMonitor::UpdateState(Time now, size_t waiting_count, Duration oldest_wait) {
   if (now - std::exchange(update_time_, now) > kMaxUpdateInterval ||
-      (waiting_count == 0 && (state_ < State::kRefusing || now - excess_time_ > kMaxExcessInterval))) {
+      (waiting_count == 0 &&
+       (state_ < State::kRefusing || now - excess_time_ > kMaxExcessInterval))) {
     backlog_start_time_ = now;
     backlog_arrival_count_ = 0;
     return StartPeriod(State::kUndecided, now);
@@ -72,8 +73,10 @@ void BacklogMonitor::UpdateState(Time now, size_t waiting_count, Duration oldest
   if (state_ == State::kRefusing) return StartPeriod(state_, now);
   const double completion_rate =
       std::max(static_cast<double>(completion_count_) / CountSeconds(elapsed), last_rate_);
-  const bool is_backlog_long = oldest_wait > kMaxWaitFactor * max_queue_delay_ ||
-      static_cast<double>(waiting_count) > kMaxBacklogFactor * completion_rate * CountSeconds(max_queue_delay_);
+  const bool is_backlog_long =
+      oldest_wait > kMaxWaitFactor * max_queue_delay_ ||
+      static_cast<double>(waiting_count) >
+          kMaxBacklogFactor * completion_rate * CountSeconds(max_queue_delay_);
   if (state_ == State::kConfirmingGrowth ||
       (state_ == State::kGrowing && oldest_wait > max_queue_delay_ && is_backlog_long)) {
     return StartRefusing(now);

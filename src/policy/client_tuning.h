@@ -40,9 +40,9 @@ struct ClientTuning {
   Duration max_outcome_delay = std::chrono::milliseconds(1);
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
-    randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay, credit.max_capacity_loss_duration,
-                               overdue_age, response_timeout, repeat_interval,
-                               max_conflict_backoff_factor, suspension_duration,
+    randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay,
+                               credit.max_capacity_loss_duration, overdue_age, response_timeout,
+                               repeat_interval, max_conflict_backoff_factor, suspension_duration,
                                max_one_round_latency, max_outcome_delay);
     randomizer.DrawParameter(credit.initial_call_count, 1, 8);
   }

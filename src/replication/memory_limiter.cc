@@ -83,7 +83,7 @@ uint64_t MemoryLimiter::EncodeBackupState() const {
       (runtime_.memory_pool().GetMaxCapacityBytes() + kPoolUnitBytes - 1) / kPoolUnitBytes;
   return static_cast<uint64_t>(GetGrowthLevel()) | (is_move_behind ? kMoveBehindFlag : 0) |
          (has_large_suffixes ? kLargeSuffixesFlag : 0) |
- (unit_count <= kMaxPoolUnitCount ? unit_count * kPoolUnitFactor : 0);
+         (unit_count <= kMaxPoolUnitCount ? unit_count * kPoolUnitFactor : 0);
 }
 
 void MemoryLimiter::SetBackupState(NodeId backup, uint64_t state) {

@@ -105,7 +105,7 @@ class MemoryLimiter {
   const GrowthLimits no_limits_;
   const GrowthLimits* controller_limits_ = &no_limits_;
   size_t min_growth_limit_bytes_ = kUnlimitedMemoryBytes;  // For any number of copies.
-  std::vector<std::optional<uint64_t>> backup_states_;                    // By node ID.
+  std::vector<std::optional<uint64_t>> backup_states_;     // By node ID.
 };
 
 }  // namespace pairkv

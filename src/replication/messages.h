@@ -73,9 +73,9 @@ struct BatchAck {
   PAIRKV_FIELDS(sequence, rejected, mismatched, growth_level)
 };
 
-// Precedes a BatchAck that waits for a sync. The backup has rejected no item of this batch, or of an
-// earlier one whose BatchAck is pending. It says nothing about durability. If it is not sent or is
-// lost, the BatchAck replaces it.
+// Precedes a BatchAck that waits for a sync. The backup has rejected no item of this batch, or of
+// an earlier one whose BatchAck is pending. It says nothing about durability. If it is not sent or
+// is lost, the BatchAck replaces it.
 struct Receipt {
   static constexpr MessageType kType = MessageType::kReceipt;
   uint64_t sequence = 0;

@@ -59,7 +59,9 @@ bool Replicator::IsLinkOverloaded(const Bucket& bucket) const {
 
 Verdict Replicator::AdmitLargeEntry(const Bucket& bucket, size_t byte_count) const {
   const MemoryPool& pool = account_.pool();
-  const size_t max_backup_bytes = context_.memory.FindBackupPoolBytes(bucket.backup_node).value_or(kUnlimitedMemoryBytes) / kBackupCopyCount;
+  const size_t max_backup_bytes =
+      context_.memory.FindBackupPoolBytes(bucket.backup_node).value_or(kUnlimitedMemoryBytes) /
+      kBackupCopyCount;
   if (byte_count > std::min(GetMaxMessageBytes(pool, kEntryCopyCount), max_backup_bytes)) {
     return {ReplyCode::kInvalid, ErrorCode::kBucketFull};
   }
@@ -409,7 +411,8 @@ void Replicator::SendBatches(Link& link) {
   for (; !link.needs_resend && link.sent_count < link.sealed.size(); ++link.sent_count) {
     if (link.unacked_bytes > kMinSendWindowBytes &&
         link.unacked_bytes * kSendWindowDivisor * all_links_.size() >
-            std::min(account_.pool().GetCapacityBytes(), context_.memory.FindBackupPoolBytes(link.peer).value_or(0))) {
+            std::min(account_.pool().GetCapacityBytes(),
+                     context_.memory.FindBackupPoolBytes(link.peer).value_or(0))) {
       return;
     }
     const PendingBatch& batch = *link.sealed[link.sent_count];

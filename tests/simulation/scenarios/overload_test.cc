@@ -192,8 +192,8 @@ TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
-                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5}, Overload{60, 3},
-                                         Overload{60, 10}, Overload{200, 3}));
+                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5},
+                                         Overload{60, 3}, Overload{60, 10}, Overload{200, 3}));
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
   ConnectClients(60);
