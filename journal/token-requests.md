@@ -68,6 +68,8 @@ At first a bucket with only the token could vote too. The loss of both of its di
 [halve or lose a trade](bugs/bug-forced-token-bucket-halves-a-trade.md), so such a transaction takes two rounds again.
 The row of the untagged token below is from before that change.
 
+C++'s `GenerateToken` made untagged tokens, and so always took two rounds. It now copies the tag of the first written key, as the client packages do.
+
 ### Measurements
 
 Three nodes and a gateway on four cores of a busy machine, one caller, three alternating runs of each program. Medians in ms. The guarded trade is that of
@@ -119,5 +121,5 @@ writer. Instead, format 5 is format 4 with named trailing fields (`PAIRKV_TRAILI
 
 | Later feature | What exists | What it adds, within format 5 |
 | --- | --- | --- |
-| Scripts | Deferred writes in the decision, its message, the commit entry, images, undo records and a backup's cut | `PrepareEntry::exclusive_keys` and reserved bytes as trailing fields. Gap replay and preimages must look at deferred mutations: today each follows a put of its key in the same prepare, so they need not |
+| Scripts | Deferred writes in the decision, its message, the commit entry, images, undo records and a backup's cut | Planned: `PrepareEntry::exclusive_keys` and reserved bytes as trailing fields. [Built](script-protocol.md#locks): one mutation type |
 | Commit timestamps | The trailing fields | A `timestamp` at the end of `WriteEntry`, `PrepareEntry`, `ResolveEntry`, `Vote`, `Decision` and `FinishBody`, and in the decision's layout `kFormat5`. The codec must then treat 0 as empty. The bucket's clock can be a hidden key, like the horizon |

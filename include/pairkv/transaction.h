@@ -90,7 +90,8 @@ class Transaction {
     token_options_ = options;
     return *this;
   }
-  // As SetToken, with a new random token that has the present time as its issue time.
+  // As SetToken, with a new random token that has the present time as its issue time. Call it
+  // after the writes: the token then has the {tag} of one, and adds no bucket and no round.
   Transaction& GenerateToken(std::chrono::milliseconds retention = {});
 
   const std::vector<Operation>& operations() const { return operations_; }

@@ -4,7 +4,6 @@
 #include <condition_variable>
 #include <future>
 #include <mutex>
-#include <random>
 #include <span>
 #include <thread>
 #include <utility>
@@ -269,15 +268,6 @@ absl::StatusOr<std::unique_ptr<Client>> CreateClient(const ClientOptions& option
 }
 
 }  // namespace
-
-Transaction& Transaction::GenerateToken(std::chrono::milliseconds retention) {
-  thread_local std::random_device entropy;
-  const auto unix_time = std::chrono::duration_cast<std::chrono::milliseconds>(
-      std::chrono::system_clock::now().time_since_epoch());
-  return SetToken(
-      fmt::format("{:08x}{:08x}{:08x}{:08x}", entropy(), entropy(), entropy(), entropy()),
-      {unix_time.count(), retention});
-}
 
 std::unique_ptr<Client> Client::Connect(const ClientOptions& options, std::string& error) {
   absl::StatusOr<std::unique_ptr<Client>> client = CreateClient(options);

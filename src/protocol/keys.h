@@ -36,7 +36,9 @@ uint64_t HashBytes(std::string_view bytes);
 // XXH3-128 of `bytes`, as 16 bytes.
 std::string ComputeLongDigest(std::string_view bytes);
 
-// Hashes the text between the first '{' and the next '}' if that is not empty, else the whole key.
+// Returns the text between the first '{' and the next '}' if that is not empty, else the whole key.
+std::string_view FindHashTag(std::string_view stored_key);
+// Hashes the result of FindHashTag.
 BucketId ComputeBucket(std::string_view stored_key, size_t bucket_count);
 
 }  // namespace pairkv

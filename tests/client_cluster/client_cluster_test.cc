@@ -157,6 +157,28 @@ TEST_F(ClientClusterTest, TokenKeepsFirstFailure) {
   EXPECT_EQ(ReadBalance("buyer"), 1);
 }
 
+TEST_F(ClientClusterTest, ScriptMovesFundsOnceOrNotAtAll) {
+  constexpr std::string_view kPayment = R"(
+    local balance = redis.call('DECRBY', KEYS[1], ARGV[1])
+    if balance < 0 then return redis.error_reply('NOFUNDS for ' .. ARGV[1]) end
+    return {balance, redis.call('INCRBY', KEYS[2], ARGV[1]), {'paid', false}})";
+  using enum ScriptReply::Type;
+  const ScriptReply expected{
+      .type = kArray,
+      .elements = {{kInteger, 20}, {kInteger, 30}, {.type = kArray, .elements = {{kString, 0, "paid"}, {}}}}};
+  ASSERT_TRUE(client_->Set("payer", "50").is_committed());
+  Transaction payment;
+  payment.RunScript(kPayment, {"payer", "payee"}, {"30"}).GenerateToken();
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(ParseScriptReply(client_->Commit(payment)), expected);
+  }
+  const Result refusal = client_->Commit(payment.GenerateToken());
+  EXPECT_EQ(refusal.error, ErrorCode::kScriptFailed);
+  EXPECT_EQ(ParseScriptReply(refusal), (ScriptReply{kError, 0, "NOFUNDS for 30"}));
+  EXPECT_EQ(ReadBalance("payer"), 20);
+  EXPECT_EQ(ReadBalance("payee"), 30);
+}
+
 TEST_F(ClientClusterTest, GeneratedTokenHasAnIssueTimeAndAResult) {
   Transaction refund;
   refund.Increment("refund", 5).GenerateToken(std::chrono::hours(24));
