@@ -103,6 +103,9 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
       ->check(CLI::Range(1, 10'000));
   command.add_option("--keys", options.keys_per_kind, "Keys of each kind in use at one time")
       ->check(CLI::Range(1, 500));
+  command.add_option("--script-percent", options.script_percent,
+                     "The share of the suitable transactions that run as scripts")
+      ->check(CLI::Range(0, 100));
 }
 
 CLI::App& AddLoadCommand(CLI::App& chaos, int& exit_code) {
@@ -146,6 +149,7 @@ void AddChaosCommand(CLI::App& app, int& exit_code) {
                    "The longest fault, and the longest gap between two, in seconds");
   AddSecondsOption(chaos, "--max-outage", options.max_outage_seconds,
                    "A call that starts this many seconds after a fault must not fail");
+  options.workload.script_percent = 25;  // `load` may run during an upgrade, which refuses scripts.
   AddWorkloadOptions(chaos, options.workload);
   chaos.add_flag("--json", flags->print_json, "Print JSON");
   const CLI::App& load = AddLoadCommand(chaos, exit_code);

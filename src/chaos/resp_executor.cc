@@ -3,9 +3,12 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 
 #include "chaos/transaction_generator.h"
 #include "common/check.h"
+#include "protocol/script_reply.h"
+#include "protocol/script_request.h"
 #include "resp/reply_parser.h"
 
 namespace pairkv {
@@ -68,6 +71,43 @@ Outcome ConvertError(std::string_view error) {
 
 Result MakeFailure(Outcome outcome) { return {.outcome = outcome, .failed_index = SIZE_MAX}; }
 
+Command TranslateScript(const std::vector<Operation>& operations, const std::string& token) {
+  const Operation& last = operations.back();
+  const OperationView script{.value = last.value, .number = last.number};
+  const bool is_read_only = static_cast<ScriptAccess>(last.flags) == ScriptAccess::kReadOnly;
+  Command command = {is_read_only ? "EVAL_RO" : "EVAL", std::string(GetScriptSource(script)),
+                     std::to_string(operations.size() - 1)};
+  if (!token.empty()) command.insert(command.begin(), {"TXN.RUN", token});
+  for (size_t index = 0; index + 1 < operations.size(); ++index) {
+    command.push_back(operations[index].key);
+  }
+  for (const std::string_view argument : DecodeScriptArguments(script)) command.emplace_back(argument);
+  return command;
+}
+
+std::string EncodeScriptValue(const resp::Value& value) {
+  using enum ScriptReplyType;
+  static constexpr std::array kTypes = {kNull, kStatus, kError, kInteger, kString, kArray};
+  std::string bytes = EncodeToString(ScriptReplyItem{
+      kTypes.at(static_cast<size_t>(value.type)),
+      value.type == Type::kArray ? std::ssize(value.elements) : value.integer, value.text});
+  for (const resp::Value& element : value.elements) bytes += EncodeScriptValue(element);
+  return bytes;
+}
+
+// RESP does not report the versions of a script's keys.
+Result ConvertEvalReply(const resp::Value& reply, size_t operation_count) {
+  if (reply.type != Type::kError) {
+    Result result{Outcome::kCommitted, std::vector<OperationResult>(operation_count)};
+    result.results.back().value = EncodeScriptValue(reply);
+    return result;
+  }
+  if (!reply.text.starts_with("CHECKFAILED")) return MakeFailure(ConvertError(reply.text));
+  return {.outcome = Outcome::kInvalid,
+          .current = {.value = EncodeScriptValue(reply)},
+          .error = ErrorCode::kScriptFailed};
+}
+
 }  // namespace
 
 class RespExecutor::Link final : private Connection::Handler {
@@ -96,6 +136,7 @@ class RespExecutor::Link final : private Connection::Handler {
   }
 
   void SendCall() {
+    if (HasScript(operations_)) return Send(TranslateScript(operations_, options_.token));
     const OpCode first_code = operations_.front().code;
     is_multi_ = operations_.size() > 1 || IsWrite(first_code) || IsCheck(first_code);
     if (is_multi_) Send({"MULTI"});
@@ -137,6 +178,7 @@ class RespExecutor::Link final : private Connection::Handler {
   void OnClosed(const absl::Status& /*reason*/) override { Disconnect(); }
 
   Result ConvertResult(const resp::Value& reply) const {
+    if (HasScript(operations_)) return ConvertEvalReply(reply, operations_.size());
     if (reply.type == Type::kError) return MakeFailure(ConvertError(reply.text));
     if (!is_multi_) return {Outcome::kCommitted, {ConvertReply(operations_.front().code, reply)}};
     if (reply.type == Type::kNull) return MakeFailure(Outcome::kConflict);

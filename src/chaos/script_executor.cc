@@ -22,7 +22,7 @@ for index, key in ipairs(KEYS) do
   if name == 'MIN' then
     local value = redis.call('GET', key)
     if tonumber(value or 0) < tonumber(ARGV[last]) then
-      return redis.error_reply('CHECK ' .. (index - 1) .. ' ' .. (value or ''))
+      return redis.error_reply('CHECKFAILED ' .. (index - 1) .. ' ' .. (value or ''))
     end
     replies[2 * index] = 0
   else
@@ -88,7 +88,7 @@ Result ConvertScriptResult(const std::vector<Operation>& operations, Result resu
   const ScriptReply reply = ParseScriptReply(result);
   if (result.error == ErrorCode::kScriptFailed) {
     const std::vector<std::string> words = absl::StrSplit(reply.text, ' ');
-    PAIRKV_CHECK(words.size() == 3 && words[0] == "CHECK", "script error={}", reply.text);
+    PAIRKV_CHECK(words.size() == 3 && words[0] == "CHECKFAILED", "script error={}", reply.text);
     return {.outcome = Outcome::kCheckFailed,
             .failed_index = static_cast<size_t>(ParseInteger(words[1]).value_or(0)),
             .current = {.found = !words[2].empty(), .value = words[2]}};

@@ -1,6 +1,5 @@
 #include "chaos/workload.h"
 
-#include <algorithm>
 #include <deque>
 
 #include "chaos/script_executor.h"
@@ -126,11 +125,7 @@ class RecordingWorkload final : public Workload {
     return !session.update && generator_.PrepareRetry(result, session.call);
   }
 
-  // RESP does not report the versions of a script's keys.
-  void Send(Session& session) {
-    const size_t native_count = std::min(executors_.size(), options_.first_fixed_node_executor);
-    Send(session, generator_.Draw(session.call.runs_as_script ? native_count : executors_.size()));
-  }
+  void Send(Session& session) { Send(session, generator_.Draw(executors_.size())); }
 
   void Send(Session& session, size_t executor_index) {
     const PlannedCall& call = session.call;
