@@ -26,7 +26,8 @@ SnapshotSummary SummarizeBucket(const BucketState& state) {
     const PrepareEntry& entry = prepared.entry;
     summary.undecided_writes.push_back(
         {attempt, entry.buckets, prepared.index, std::string(entry.mutations)});
-    if (entry.result_sources.empty()) continue;
+    // Release 0.2.1 would misread a MutationType::kLock, and refuses a summary with shared results.
+    if (entry.result_sources.empty() && prepared.reserved_bytes == 0) continue;
     summary.shared_results.push_back(
         {attempt, std::string(entry.result.results), std::string(entry.result_sources)});
   }

@@ -17,8 +17,7 @@ constexpr uint64_t kScriptStepsPerMicrosecond = 200;
 
 Verdict ScriptRunner::AdmitScript(const OperationView& script) {
   const std::string_view source = GetScriptSource(script);
-  const bool is_cached = engine_.HasScript(script.field);
-  if ((!is_cached || !source.empty()) && ComputeLongDigest(source) != script.field) {
+  if ((!source.empty() || !engine_.HasScript(script.field)) && ComputeLongDigest(source) != script.field) {
     return {ReplyCode::kInvalid,
             source.empty() ? ErrorCode::kScriptNotCached : ErrorCode::kInvalidOperation};
   }
@@ -26,7 +25,6 @@ Verdict ScriptRunner::AdmitScript(const OperationView& script) {
     node_.CountEvent("long_scripts_refused");
     return {ReplyCode::kOverloaded};
   }
-  if (!is_cached && source.empty()) engine_.LoadScript(script.field, source);
   return {};
 }
 
@@ -43,6 +41,13 @@ ScriptRun ScriptRunner::RunScript(Bucket& home, OperationSpan operations,
     return {{{ReplyCode::kOverloaded}}};
   }
   if (!ReadKeys(home, operations, declared.body, time)) return {{{ReplyCode::kUnavailable}}};
+  if (const std::optional<size_t> key_index = FindOversizedKey()) {
+    const auto index = static_cast<uint32_t>(operations.size() - keys_.size() + *key_index);
+    return {{{ReplyCode::kInvalid, ErrorCode::kValueTooLarge, index}}};
+  }
+  // To the engine, an empty source is a missing one.
+  static const std::string kEmptySourceDigest = ComputeLongDigest({});
+  if (script.field == kEmptySourceDigest) engine_.LoadScript(script.field, {});
   const ScriptArgumentList arguments = DecodeScriptArguments(script);
   const Time start_time = node_.runtime.ReadPreciseTime();
   const script::ScriptOutput output = engine_.RunScript(
@@ -129,6 +134,16 @@ bool ScriptRunner::ReadKeys(const Bucket& home, OperationSpan operations,
     key.record = {voted.type, result.version, voted.expiry_ms, value.remaining()};
   }
   return true;
+}
+
+std::optional<size_t> ScriptRunner::FindOversizedKey() const {
+  const auto get_voted_bytes = [](const script::ScriptKey& key) {
+    return key.needs_whole_value ? key.record.value.size() : 0;
+  };
+  size_t byte_count = 0;
+  for (const script::ScriptKey& key : keys_) byte_count += get_voted_bytes(key);
+  if (byte_count <= kMaxScriptBytes) return std::nullopt;
+  return std::ranges::max_element(keys_, {}, get_voted_bytes) - keys_.begin();
 }
 
 void ScriptRunner::AppendResults(const script::ScriptOutput& output) {

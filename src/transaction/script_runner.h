@@ -28,7 +28,7 @@ class ScriptRunner {
   ScriptRunner(NodeContext& node, BucketEvaluator& evaluator)
       : node_(node), evaluator_(evaluator) {}
 
-  // Precedes any lock for `script`, a valid OpCode::kRunScript. Caches its source.
+  // Precedes any lock for `script`, a valid OpCode::kRunScript.
   Verdict AdmitScript(const OperationView& script);
 
   // `operations` precede `script` in the request. `declared` has the results of all of them, and
@@ -47,6 +47,8 @@ class ScriptRunner {
   // if `declared_results` are malformed.
   bool ReadKeys(const Bucket& home, OperationSpan operations, std::string_view declared_results,
                 const CommitTime& time);
+  // Returns the index of the largest value of another bucket, if all exceed kMaxScriptBytes.
+  std::optional<size_t> FindOversizedKey() const;
   // Completes `results_`.
   void AppendResults(const script::ScriptOutput& output);
   // Adds `mutations`, which replace the key at `key_index` in another bucket, to `run`.

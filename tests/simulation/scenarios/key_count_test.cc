@@ -160,6 +160,16 @@ TEST_F(KeyCountScenario, AtomicCountWaitsForAReturnedWriteThatIsStillPrepared) {
   EXPECT_EQ(WaitForAtomicCount(), 2);
 }
 
+TEST_F(KeyCountScenario, AtomicCountWaitsForTheKeyThatAReturnedScriptCreates) {
+  const auto& script = scenario_.StartCallAsScript(kWriter, MakeTrade(keys_));
+  scenario_.RunUntilFrame(MessageType::kDecision, FrameAction::kHold);
+  ASSERT_TRUE(scenario_.WaitForResult(script).is_committed());
+  StartAtomicCount();
+  scenario_.cluster().RunFor(std::chrono::milliseconds(20));
+  scenario_.network().ReleaseHeldFrames();
+  EXPECT_EQ(WaitForAtomicCount(), 2);
+}
+
 TEST_F(KeyCountScenario, AtomicCountIgnoresAReplacedPrimary) {
   scenario_.cluster().RunFor(std::chrono::seconds(2));  // Ends the client's long polls for the map.
   SimProgram& primary = scenario_.GetPrimary(keys_[1]);

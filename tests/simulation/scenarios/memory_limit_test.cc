@@ -3,7 +3,7 @@
 
 #include "policy/memory_budget.h"
 #include "tests/simulation/cluster/convergence.h"
-#include "tests/simulation/scenarios/scenario.h"
+#include "tests/simulation/scenarios/script_calls.h"
 
 namespace pairkv::memory_limit_test {
 namespace {
@@ -74,6 +74,20 @@ class MemoryLimitScenario : public testing::Test {
   SimCluster& cluster_ = scenario_.cluster();
   std::vector<std::string> keys_;
 };
+
+TEST_F(MemoryLimitScenario, FullBucketRefusesOnlyTheGrowthOfAScript) {
+  RestartWithLimit(cluster_.nodes(), kLimitBytes);
+  AddKeys("key");
+  const std::vector<std::string> keys = {keys_[0], keys_[1]};
+  ASSERT_NE(scenario_.GetRoute(keys[0]).bucket, scenario_.GetRoute(keys[1]).bucket);
+  constexpr std::string_view kSource =
+      "for i = 1, 2 do redis.call('SET', KEYS[i], string.rep('y', ARGV[i])) end";
+  for (const auto& sizes : {std::vector<std::string>{"1001", "1000"}, {"1000", "1001"}}) {
+    EXPECT_TRUE(ParseScriptReply(RunScript(scenario_, 0, kSource, keys, sizes)).text.starts_with("OOM"));
+  }
+  ExpectAllKeys();
+  EXPECT_TRUE(RunScript(scenario_, 0, kSource, keys, {"1000", "999"}).is_committed());
+}
 
 TEST_F(MemoryLimitScenario, FullClusterRefusesOnlyGrowthAndSurvivesAFailure) {
   RestartWithLimit(cluster_.nodes(), kLimitBytes);

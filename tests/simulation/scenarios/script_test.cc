@@ -112,6 +112,14 @@ TEST_F(ScriptScenario, BucketOfALargeValueBecomesTheHome) {
   EXPECT_TRUE(ReadKeys() == std::vector<std::string>({"y", large_value + "y", large_value}));
 }
 
+TEST_F(ScriptScenario, LimitOnValuesCoversAllOtherBucketsTogether) {
+  const std::string value(kMaxScriptBytes * 2 / 3, 'x');
+  for (const std::string& key : {keys_[1], keys_[2]}) scenario_.Write(key, value);
+  EXPECT_TRUE(Run("return 0").is_committed());
+  scenario_.Write(keys_[0], value);
+  EXPECT_EQ(Run("return 0").error, ErrorCode::kValueTooLarge);
+}
+
 TEST_F(ScriptScenario, GrowthBeyondTheReservationTakesOneMoreRound) {
   EXPECT_TRUE(Run(kAppendToAll, {std::string(4000, 'x')}).is_committed());
   EXPECT_EQ(CountEvents(scenario_, "rounds_repeated_for_growth"), 0);
