@@ -37,7 +37,7 @@ the present.
 ## Transactions
 
 - [locks-and-commit](locks-and-commit.md): the commit in which the home decides last
-- [script-protocol](script-protocol.md): a model of scripts across buckets, and the cheaper options that it refutes
+- [script-protocol](script-protocol.md): scripts as ordinary two-phase commits: the model, the options and the cost
 - [feed-protocol](feed-protocol.md): a model of commit timestamps and watermarks
 - [one-round-commit](one-round-commit.md): a commit in four hops, and its recovery
 - [attempt-state-machine](attempt-state-machine.md): five asserted states instead of phases and flags

@@ -103,8 +103,9 @@ void AddWorkloadOptions(CLI::App& command, WorkloadOptions& options) {
       ->check(CLI::Range(1, 10'000));
   command.add_option("--keys", options.keys_per_kind, "Keys of each kind in use at one time")
       ->check(CLI::Range(1, 500));
-  command.add_option("--script-percent", options.script_percent,
-                     "The share of the suitable transactions that run as scripts")
+  command
+      .add_option("--script-percent", options.script_percent,
+                  "The share of the suitable transactions that run as scripts")
       ->check(CLI::Range(0, 100));
 }
 

@@ -81,7 +81,8 @@ Command TranslateScript(const std::vector<Operation>& operations, const std::str
   for (size_t index = 0; index + 1 < operations.size(); ++index) {
     command.push_back(operations[index].key);
   }
-  for (const std::string_view argument : DecodeScriptArguments(script)) command.emplace_back(argument);
+  for (const std::string_view argument : DecodeScriptArguments(script))
+    command.emplace_back(argument);
   return command;
 }
 

@@ -17,7 +17,8 @@ std::string MakeTokenTag(const std::vector<Operation>& operations) {
     std::string key = operation.key;
     EscapeKey(key);
     const std::string_view tag = FindHashTag(key);
-    if (!tag.empty() && tag.size() <= kMaxTokenTagBytes && tag.find('}') == std::string_view::npos) {
+    if (!tag.empty() && tag.size() <= kMaxTokenTagBytes &&
+        tag.find('}') == std::string_view::npos) {
       return fmt::format("{{{}}}", tag);
     }
   }

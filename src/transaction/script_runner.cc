@@ -17,7 +17,8 @@ constexpr uint64_t kScriptStepsPerMicrosecond = 200;
 
 Verdict ScriptRunner::AdmitScript(const OperationView& script) {
   const std::string_view source = GetScriptSource(script);
-  if ((!source.empty() || !engine_.HasScript(script.field)) && ComputeLongDigest(source) != script.field) {
+  if ((!source.empty() || !engine_.HasScript(script.field)) &&
+      ComputeLongDigest(source) != script.field) {
     return {ReplyCode::kInvalid,
             source.empty() ? ErrorCode::kScriptNotCached : ErrorCode::kInvalidOperation};
   }

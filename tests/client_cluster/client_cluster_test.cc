@@ -165,7 +165,9 @@ TEST_F(ClientClusterTest, ScriptMovesFundsOnceOrNotAtAll) {
   using enum ScriptReply::Type;
   const ScriptReply expected{
       .type = kArray,
-      .elements = {{kInteger, 20}, {kInteger, 30}, {.type = kArray, .elements = {{kString, 0, "paid"}, {}}}}};
+      .elements = {{kInteger, 20},
+                   {kInteger, 30},
+                   {.type = kArray, .elements = {{kString, 0, "paid"}, {}}}}};
   ASSERT_TRUE(client_->Set("payer", "50").is_committed());
   Transaction payment;
   payment.RunScript(kPayment, {"payer", "payee"}, {"30"}).GenerateToken();

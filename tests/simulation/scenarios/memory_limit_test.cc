@@ -83,7 +83,8 @@ TEST_F(MemoryLimitScenario, FullBucketRefusesOnlyTheGrowthOfAScript) {
   constexpr std::string_view kSource =
       "for i = 1, 2 do redis.call('SET', KEYS[i], string.rep('y', ARGV[i])) end";
   for (const auto& sizes : {std::vector<std::string>{"1001", "1000"}, {"1000", "1001"}}) {
-    EXPECT_TRUE(ParseScriptReply(RunScript(scenario_, 0, kSource, keys, sizes)).text.starts_with("OOM"));
+    EXPECT_TRUE(
+        ParseScriptReply(RunScript(scenario_, 0, kSource, keys, sizes)).text.starts_with("OOM"));
   }
   ExpectAllKeys();
   EXPECT_TRUE(RunScript(scenario_, 0, kSource, keys, {"1000", "999"}).is_committed());
