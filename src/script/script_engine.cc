@@ -83,7 +83,7 @@ class ScriptEngine::Implementation {
     script.error = error_;
     RecordWork();
     cached_bytes_ += GetCachedBytes(script);
-    while (cached_bytes_ > kMaxCachedBytes) EvictOldestScript();
+    while (cached_bytes_ > kMaxCachedBytes) EvictScript(FindOldestScript());
     scripts_.emplace(digest, std::move(script));
   }
 
@@ -104,6 +104,7 @@ class ScriptEngine::Implementation {
       RecordWork();
     } else {
       output = Fail(script.error);
+      EvictScript(entry);  // The cause may have been the CPU limit, which the next try can meet.
     }
     output.step_count = std::exchange(step_count_, 0);
     output.cpu_time = std::exchange(cpu_time_, {});
@@ -123,6 +124,7 @@ class ScriptEngine::Implementation {
     bool is_read_only = false;
     uint64_t last_use = 0;
   };
+  using ScriptMap = std::map<std::string, CachedScript, std::less<>>;
 
   // Returns the first line if it is like "#!lua flags=no-writes".
   static std::string_view GetShebang(std::string_view body) {
@@ -176,13 +178,16 @@ class ScriptEngine::Implementation {
     return std::max(script.image.size(), empty_image_.size());
   }
 
-  void EvictOldestScript() {
-    const auto oldest =
-        std::min_element(scripts_.begin(), scripts_.end(), [](const auto& left, const auto& right) {
-          return left.second.last_use < right.second.last_use;
-        });
-    cached_bytes_ -= GetCachedBytes(oldest->second);
-    scripts_.erase(oldest);
+  ScriptMap::iterator FindOldestScript() {
+    return std::min_element(scripts_.begin(), scripts_.end(),
+                            [](const auto& left, const auto& right) {
+                              return left.second.last_use < right.second.last_use;
+                            });
+  }
+
+  void EvictScript(ScriptMap::iterator entry) {
+    cached_bytes_ -= GetCachedBytes(entry->second);
+    scripts_.erase(entry);
   }
 
   ScriptOutput CallScript(lua_State* state, std::string_view sha1) {
@@ -212,8 +217,8 @@ class ScriptEngine::Implementation {
   }
 
   Sandbox sandbox_;
-  std::string empty_image_;                                   // Only the libraries.
-  std::map<std::string, CachedScript, std::less<>> scripts_;  // By digest.
+  std::string empty_image_;  // Only the libraries.
+  ScriptMap scripts_;        // By digest.
   size_t cached_bytes_ = 0;  // Of `scripts_`. At most kMaxCachedBytes.
   uint64_t use_count_ = 0;
   // Of compilations and runs that no ScriptOutput has reported yet.

@@ -101,6 +101,11 @@ TEST_F(ScriptEngineTest, CacheEvictsTheLeastRecentlyUsedScript) {
   EXPECT_FALSE(engine.HasScript("return 0"));
 }
 
+TEST_F(ScriptEngineTest, FailedCompilationIsNotKept) {
+  EXPECT_THAT(Run("return +"), HasSubstr("Error compiling script"));
+  EXPECT_FALSE(engine.HasScript("return +"));
+}
+
 TEST_F(ScriptEngineTest, ScriptLeavesNoState) {
   const char* body =
       "local seen = {rawget(_G, 'x') or 0, string.x or 0, ('a'):upper(), cjson.encode(1 / 3)} "
