@@ -24,7 +24,7 @@ void TrackPeak(double& estimate, double sample) {
 
 }  // namespace
 
-LoadShedder::Decision LoadShedder::DecideOnInput(Time now, Duration total_busy_time,
+bool LoadShedder::ShouldRefuseInput(Time now, Duration total_busy_time,
                                                  Duration input_delay, Ticket& last_input) {
   // `total_busy_time` lacks the current iteration, so an interval ends only at the start of one.
   if (std::exchange(total_busy_time_, total_busy_time) != total_busy_time &&
@@ -32,14 +32,10 @@ LoadShedder::Decision LoadShedder::DecideOnInput(Time now, Duration total_busy_t
     EndInterval(now);
   }
   if (std::exchange(last_input, ticket_) != ticket_) ++connection_count_;
-  if (!is_overloaded_) return Decision::kAdmit;
+  if (!is_overloaded_) return false;
   is_admitting_ =
       backlog_ < ComputeBacklogLimit(is_admitting_ ? tuning_.max_backlog : tuning_.min_backlog);
-  if (is_admitting_) {
-    admission_time_ = now;
-    return input_delay > tuning_.max_input_delay ? Decision::kRefuse : Decision::kAdmit;
-  }
-  return now - admission_time_ > tuning_.max_wait ? Decision::kRefuseAll : Decision::kRefuse;
+  return !is_admitting_ || input_delay > tuning_.max_input_delay;
 }
 
 LoadShedder::Ticket LoadShedder::RecordAdmission() {
@@ -72,7 +68,7 @@ void LoadShedder::EndInterval(Time now) {
     congested_interval_count_ = 0;
   } else if (rate >= kMinCompletionsPerSecond &&
              ++congested_interval_count_ >= kCongestedIntervalCount) {
-    if (!std::exchange(is_overloaded_, true)) admission_time_ = now;
+    is_overloaded_ = true;
     refusal_time_ = now;
   }
   if (now - refusal_time_ >= kOverloadHoldTime) is_overloaded_ = false;

@@ -27,11 +27,6 @@ struct SheddingTuning {
 // one. So the reads of one trade get the same decision, even on different connections.
 class LoadShedder {
  public:
-  enum class Decision : uint8_t {
-    kAdmit,
-    kRefuse,  // Only requests whose refusal has no effect on later ones.
-    kRefuseAll,
-  };
   using Ticket = uint64_t;
   static constexpr Ticket kNoTicket = 0;
 
@@ -42,7 +37,7 @@ class LoadShedder {
   // For input that has waited for `input_delay`. The loop's earlier iterations have taken
   // `total_busy_time`.
   // Each connection keeps its own `last_input`, which starts as kNoTicket.
-  Decision DecideOnInput(Time now, Duration total_busy_time, Duration input_delay,
+  bool ShouldRefuseInput(Time now, Duration total_busy_time, Duration input_delay,
                          Ticket& last_input);
 
   Ticket RecordAdmission();
@@ -58,7 +53,6 @@ class LoadShedder {
   const SheddingTuning& tuning_;
   bool is_overloaded_ = false;
   bool is_admitting_ = true;
-  Time admission_time_{};  // When `is_admitting_` was last true.
   Time refusal_time_{};
   // Unfinished requests, by their ticket modulo the size. Those of older intervals no longer count:
   // they wait for a node, and not for this core.

@@ -15,15 +15,17 @@ constexpr uint8_t kMultiplexedInputCount = 4;
 constexpr Duration kMaxBurstLatency = std::chrono::milliseconds(25);
 constexpr Duration kBulkHoldTime = std::chrono::seconds(5);
 
-// Refusing the commit of a versioned trade would waste its reads.
-bool IsRefusable(const Task& task) {
+}  // namespace
+
+bool ConnectionShedder::IsRefusable(const Task& task) const {
   const Plan& plan = task.plan;
+  // A token would need -UNKNOWN, which brings resends and holds back the connection's later writes.
+  if (!plan.token.empty() && !prefers_refusals_) return false;
+  // Refusing the commit of a versioned trade would waste its reads.
   return !task.query && !plan.watch_list && !task.is_block_remainder &&
          !(plan.has_writes &&
            std::ranges::count(plan.operations, OpCode::kCheckVersion, &Operation::code) > 0);
 }
-
-}  // namespace
 
 bool ConnectionShedder::IsMultiplexed() const {
   return prefers_refusals_ || (unprompted_count_ == kMultiplexedInputCount &&
@@ -35,10 +37,10 @@ void ConnectionShedder::BeginInput(bool prefers_refusals) {
   input_delay_ = server_.runtime.GetInputDelay();
   if (queue_.empty()) latency_ = Duration::zero();
   if (!IsMultiplexed()) return;
-  decision_ = server_.shedder.DecideOnInput(
+  refuses_input_ = server_.shedder.ShouldRefuseInput(
       server_.runtime.GetTime(), server_.iterations.total_duration(), input_delay_, last_input_);
   // Behind a full queue the input would wait in the socket, where nothing refuses it.
-  if (server_.shedder.is_overloaded() && queue_.IsHalfFull()) decision_ = Decision::kRefuseAll;
+  refuses_input_ |= server_.shedder.is_overloaded() && queue_.IsHalfFull();
 }
 
 void ConnectionShedder::EndInput(bool is_unprompted, size_t input_bytes) {
@@ -48,12 +50,12 @@ void ConnectionShedder::EndInput(bool is_unprompted, size_t input_bytes) {
   if (queue_.IsFull() && (latency_ < kMaxBurstLatency || !IsMultiplexed())) {
     bulk_end_time_ = server_.runtime.GetTime() + kBulkHoldTime;
   }
-  decision_ = Decision::kAdmit;
+  refuses_input_ = false;
   input_delay_ = Duration::zero();
 }
 
 bool ConnectionShedder::TryRefuseNewTask(const Task& task) {
-  if (decision_ == Decision::kAdmit || !HasPlainRefusal(task) || !IsRefusable(task)) return false;
+  if (!refuses_input_ || !IsRefusable(task)) return false;
   RecordRefusal();
   return true;
 }
@@ -62,8 +64,7 @@ bool ConnectionShedder::TryRefuseWaitingTask(const QueuedTask& queued) {
   if (!server_.shedder.is_overloaded() || queued.ticket == LoadShedder::kNoTicket ||
       server_.runtime.GetTime() - queued.task.receive_time + queued.input_delay <=
           server_.options.shedding.max_wait ||
-      queued.is_refused || !IsMultiplexed() || !HasPlainRefusal(queued.task) ||
-      !IsRefusable(queued.task)) {
+      queued.is_refused || !IsMultiplexed() || !IsRefusable(queued.task)) {
     return false;
   }
   server_.shedder.RecordWithdrawal(queued.ticket);
@@ -79,13 +80,7 @@ std::string_view ConnectionShedder::GetRefusalReply() const {
 
 void ConnectionShedder::OnTaskQueued(QueuedTask& queued) {
   queued.input_delay = input_delay_;
-  if (!IsMultiplexed()) return;
-  // A resend ends the refusals that its first send has caused.
-  if (decision_ == Decision::kRefuseAll && !queued.is_resend && IsRefusable(queued.task)) {
-    queued.is_refused = true;
-    RecordRefusal();
-  }
-  if (!queued.is_refused) queued.ticket = server_.shedder.RecordAdmission();
+  if (IsMultiplexed() && !queued.is_refused) queued.ticket = server_.shedder.RecordAdmission();
 }
 
 void ConnectionShedder::OnTaskEnded(const QueuedTask& queued) {

@@ -30,24 +30,18 @@ class ConnectionShedder {
   // For a connection that another server has had.
   void set_unprompted_count(uint8_t count) { unprompted_count_ = count; }
 
-  // May set QueuedTask::is_refused.
   void OnTaskQueued(QueuedTask& queued);
   void OnTaskEnded(const QueuedTask& queued);
 
  private:
-  using Decision = LoadShedder::Decision;
-
   bool IsMultiplexed() const;
-  // The -UNKNOWN of a token would hold back the later commands of its connection.
-  bool HasPlainRefusal(const Task& task) const {
-    return prefers_refusals_ || task.plan.token.empty();
-  }
+  bool IsRefusable(const Task& task) const;
   void RecordRefusal();
 
   ServerState& server_;
   const TaskQueue& queue_;
   bool prefers_refusals_ = false;
-  Decision decision_ = Decision::kAdmit;  // Outside of the input it is kAdmit.
+  bool refuses_input_ = false;  // Only between BeginInput and EndInput.
   uint8_t unprompted_count_ = 0;
   Duration input_delay_{};
   Duration latency_{};  // Of the latest request, unless the queue has been empty since.

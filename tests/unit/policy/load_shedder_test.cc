@@ -22,8 +22,7 @@ class LoadShedderTest : public testing::Test {
   Totals RunLoad(Duration duration, size_t arrival_count, Duration busy_time = 1ms) {
     Totals totals;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
-      if (shedder_.DecideOnInput(now_, total_busy_time_, {}, last_input_) ==
-          LoadShedder::Decision::kAdmit) {
+      if (!shedder_.ShouldRefuseInput(now_, total_busy_time_, {}, last_input_)) {
         for (size_t index = 0; index < arrival_count; ++index) AdmitRequest();
       } else {
         shedder_.RecordRefusal(now_);
