@@ -118,7 +118,7 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--clients", options.client_count, 0, 1e6,
             "Client instances; at least one for each thread");
   AddList(group, "--gateways", options.gateway_addresses,
-          "Send the run through these RESP ports, with tokens: HOST:PORT, comma-separated");
+          "Send the run through these RESP ports, with tokens: HOST:PORT or unix:PATH, comma-separated");
   group.add_flag("--multiplexed", options.is_multiplexed,
                  "With --gateways, each client has one connection instead of a pool");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");

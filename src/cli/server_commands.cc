@@ -57,6 +57,13 @@ void AddServerFlags(CLI::App& command, ServerFlags& flags) {
 void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
   AddAddress(command, "--resp-address", flags.resp.listen_address, "Serve Redis clients here");
   command
+      .add_option("--resp-socket", flags.resp.socket_path,
+                  "Also serve them on this Unix socket, which takes less CPU time than TCP")
+      ->check([](const std::string& path) {
+        return path.starts_with('/') ? "" : fmt::format("expected an absolute path, found \"{}\"", path);
+      })
+      ->type_name("PATH");
+  command
       .add_option("--max-resp-connections", flags.resp.max_connection_count,
                   "Further RESP connections are refused")
       ->check(CLI::PositiveNumber);

@@ -44,16 +44,19 @@ class RespServerImpl final : public RespServer,
 
   absl::Status Listen() {
     if (state_.member_index > 0) return absl::OkStatus();
-    absl::StatusOr<std::unique_ptr<Listener>> listener = state_.runtime.Listen(
-        state_.options.listen_address,
-        [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); });
-    if (!listener.ok()) return listener.status();
-    listener_ = *std::move(listener);
+    std::vector<std::string> addresses = {state_.options.listen_address};
+    if (!state_.options.socket_path.empty()) addresses.push_back("unix:" + state_.options.socket_path);
+    for (const std::string& address : addresses) {
+      absl::StatusOr<std::unique_ptr<Listener>> listener = state_.runtime.Listen(
+          address, [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); });
+      if (!listener.ok()) return listener.status();
+      listeners_.push_back(*std::move(listener));
+    }
     return absl::OkStatus();
   }
 
   void BeginShutdown(Callback on_stopped) override {
-    listener_.reset();
+    listeners_.clear();
     on_stopped_ = std::move(on_stopped);
     group_->BeginShutdown(state_.member_index);
     StopSessions();
@@ -185,7 +188,7 @@ class RespServerImpl final : public RespServer,
   std::vector<uint64_t> ended_session_ids_;
   resp::Sessions sessions_;
   std::optional<resp::SessionBalancer> balancer_;  // Unless the group has only this member.
-  std::unique_ptr<Listener> listener_;
+  std::vector<std::unique_ptr<Listener>> listeners_;
   std::shared_ptr<void> credentials_listener_ = state_.options.credentials.AddListener([this] {
     for (const auto& [id, session] : sessions_) session->RecheckPassword();
   });

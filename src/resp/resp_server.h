@@ -19,6 +19,7 @@ namespace pairkv {
 
 struct RespOptions {
   std::string listen_address;
+  std::string socket_path;  // If not empty, the absolute path of a Unix socket to listen on too.
   // The roles that AUTH grants. If empty, no AUTH is needed.
   Credentials credentials;
   size_t max_connection_count = 10'000;

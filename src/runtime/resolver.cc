@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 #include <netdb.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <cstring>
@@ -13,8 +14,21 @@
 namespace pairkv {
 namespace {
 
+Endpoints MakeUnixEndpoint(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (path.size() >= sizeof(address.sun_path)) {
+    return absl::InvalidArgumentError(fmt::format("the socket path \"{}\" exceeds {} bytes",
+                                                  absl::CEscape(path), sizeof(address.sun_path) - 1));
+  }
+  path.copy(address.sun_path, path.size());
+  Endpoint endpoint{.length = sizeof(address)};
+  std::memcpy(&endpoint.storage, &address, sizeof(address));
+  return std::vector{endpoint};
+}
+
 // `flags` are those of getaddrinfo.
 Endpoints ResolveAddress(const std::string& address, int flags) {
+  if (const std::string path = GetSocketPath(address); !path.empty()) return MakeUnixEndpoint(path);
   const size_t colon = address.rfind(':');
   const std::string host = GetHost(address);
   uint32_t port = 0;
@@ -52,6 +66,10 @@ std::string GetHost(const std::string& address) {
   std::string host = address.substr(0, address.rfind(':'));
   if (host.starts_with('[') && host.ends_with(']')) return host.substr(1, host.size() - 2);
   return host;
+}
+
+std::string GetSocketPath(const std::string& address) {
+  return address.starts_with("unix:/") ? address.substr(address.find('/')) : "";
 }
 
 absl::Status CheckHostIsDecimal(const std::string& host) {

@@ -30,6 +30,9 @@ using Endpoints = absl::StatusOr<std::vector<Endpoint>>;
 // Returns the host part of `address`, without the brackets of an IPv6 literal.
 std::string GetHost(const std::string& address);
 
+// Returns the path of an `address` of the form "unix:/path", and otherwise an empty string.
+std::string GetSocketPath(const std::string& address);
+
 // Refuses the legacy forms of an IPv4 address, in which getaddrinfo reads "10.0.0.010" as 10.0.0.8.
 absl::Status CheckHostIsDecimal(const std::string& host);
 

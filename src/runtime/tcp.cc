@@ -5,6 +5,7 @@
 #include <netinet/tcp.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 
@@ -76,6 +77,16 @@ FileDescriptor OpenSocket(const Endpoint& endpoint) {
 // share the packets of the handshake's messages. Accepted sockets inherit this.
 void DelayFirstAcknowledgements(const FileDescriptor& socket) {
   SetSocketOption(socket, IPPROTO_TCP, TCP_QUICKACK, 0);
+}
+
+// Removes the file of a Unix socket whose process has ended, and no other file.
+void RemoveStaleSocket(const std::string& path, const Endpoint& endpoint) {
+  struct stat status {};
+  if (lstat(path.c_str(), &status) != 0 || !S_ISSOCK(status.st_mode)) return;
+  const FileDescriptor probe = OpenSocket(endpoint);
+  if (connect(probe.get(), endpoint.address(), endpoint.length) != 0 && errno == ECONNREFUSED) {
+    unlink(path.c_str());
+  }
 }
 
 class TcpConnection final : public HybridConnection,
@@ -438,12 +449,16 @@ absl::StatusOr<std::unique_ptr<Listener>> ListenTcp(const SocketContext& context
   const Endpoints endpoints = LookUpAddress(address);
   if (!endpoints.ok()) return endpoints.status();
   const Endpoint& endpoint = endpoints->front();
+  const std::string path = GetSocketPath(address);
+  if (!path.empty()) RemoveStaleSocket(path, endpoint);
   FileDescriptor socket = OpenSocket(endpoint);
   if (!socket.is_open() || bind(socket.get(), endpoint.address(), endpoint.length) != 0 ||
       listen(socket.get(), kListenBacklog) != 0) {
     const int error = errno;
     return MakeSystemError(error, "listen on " + address);
   }
+  // As with a loopback port, every user may connect, unless the directory prevents it.
+  if (!path.empty()) chmod(path.c_str(), DEFFILEMODE);
   DelayFirstAcknowledgements(socket);  // `listen` resets it.
   return std::make_unique<TcpListener>(context, std::move(socket), std::move(on_accept));
 }

@@ -1,4 +1,4 @@
-// TCP connections and listeners.
+// TCP connections and listeners. The address "unix:/path" gives a Unix stream socket instead.
 #ifndef PAIRKV_RUNTIME_TCP_H_
 #define PAIRKV_RUNTIME_TCP_H_
 
