@@ -119,8 +119,10 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
             "Client instances; at least one for each thread");
   AddList(group, "--gateways", options.gateway_addresses,
           "Send the run through these RESP ports, with tokens: HOST:PORT or unix:PATH, comma-separated");
-  group.add_flag("--multiplexed", options.is_multiplexed,
-                 "With --gateways, each client has one connection instead of a pool");
+  AddNumber(group, "--gateway-connections", options.gateway_pool.max_connection_count, 1, 10'000,
+            "The most connections of one client to its gateway");
+  AddList(group, "--gateway-setup", options.gateway_pool.setup_commands,
+          "Commands for each new connection to a gateway, comma-separated");
   AddNumber(group, "--timeout", options.timeout_seconds, 0.1, 3600, "Seconds for each call");
   group.add_option("--reservations", options.uses_reservations,
                    "Whether versioned trades take turns on a contended key");

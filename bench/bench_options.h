@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "bench/gateway_backend.h"
 #include "bench/arrival_process.h"
 #include "bench/fault_injector.h"
 #include "bench/history_recorder.h"
@@ -24,7 +25,7 @@ struct BenchOptions {
   ClientCoreOptions client{.connect_eagerly = true};
   bool uses_reservations = true;
   // If not empty, the run uses RESP. The clients are divided among these addresses.
-  bool is_multiplexed = false;  // Each client has one connection to its gateway, not a pool.
+  GatewayPoolOptions gateway_pool;
   std::vector<std::string> gateway_addresses;
   ValkeyOptions valkey;
   std::vector<int> server_pids;

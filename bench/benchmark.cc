@@ -58,7 +58,7 @@ absl::StatusOr<std::unique_ptr<WorkerPool>> ConnectWorkers(const BenchOptions& o
     std::shared_ptr<Backend> native = shared_clients[worker.index].lock();
     if (native == nullptr) shared_clients[worker.index] = native = create_client();
     return CreateGatewayBackend(*worker.loop, addresses[gateway_index++ % addresses.size()],
-                                settings.password, options.is_multiplexed, std::move(native));
+                                settings.password, options.gateway_pool, std::move(native));
   };
   return WorkerPool::Create(options.thread_count, client_count, {.tls = settings.tls},
                             create_backend);

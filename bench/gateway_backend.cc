@@ -15,8 +15,6 @@
 namespace pairkv::bench {
 namespace {
 
-// Of one pool. Further calls are pipelined behind others.
-constexpr size_t kMaxConnectionCount = 64;
 // The commands of a block before its operations: TXN.ID.
 constexpr size_t kPrefixCommandCount = 1;
 // A write with an unknown outcome is resent, as an application would.
@@ -104,12 +102,12 @@ Result ConvertExecReply(const resp::Value& reply) {
 
 class GatewayBackend final : public Backend {
  public:
-  GatewayBackend(Runtime& runtime, std::string address, std::string password, bool is_multiplexed,
+  GatewayBackend(Runtime& runtime, std::string address, std::string password, GatewayPoolOptions pool_options,
                  std::shared_ptr<Backend> native)
       : runtime_(runtime),
         address_(std::move(address)),
         password_(std::move(password)),
-        is_multiplexed_(is_multiplexed),
+        pool_options_(std::move(pool_options)),
         native_(std::move(native)),
         token_prefix_(runtime.GenerateRandom()) {}
 
@@ -210,15 +208,17 @@ class GatewayBackend final : public Backend {
 
   void SendHandshake(RespPipeline& pipeline) {
     if (!password_.empty()) pipeline.Send({"AUTH", password_}, false, IgnoreReply);
-    pipeline.Send({"CLIENT", "OVERLOAD", "REFUSE"}, false, IgnoreReply);
-    if (is_multiplexed_) pipeline.Send({"CLIENT", "ORDERING", "KEY"}, false, IgnoreReply);
+    for (const std::string& command : pool_options_.setup_commands) {
+      const std::vector<std::string> words = absl::StrSplit(command, ' ');
+      pipeline.Send(std::vector<std::string_view>(words.begin(), words.end()), false, IgnoreReply);
+    }
   }
 
   RespPipeline& ChooseConnection() {
     const auto idle = std::find_if(pool_.begin(), pool_.end(),
                                    [](const auto& pipeline) { return pipeline->IsIdle(); });
     if (idle != pool_.end()) return RestoreConnection(**idle);
-    if (pool_.size() == (is_multiplexed_ ? 1 : kMaxConnectionCount)) {
+    if (pool_.size() == pool_options_.max_connection_count) {
       return *pool_[runtime_.GenerateRandom() % pool_.size()];
     }
     RespPipeline& pipeline =
@@ -230,7 +230,7 @@ class GatewayBackend final : public Backend {
   Runtime& runtime_;
   const std::string address_;
   const std::string password_;
-  const bool is_multiplexed_;
+  const GatewayPoolOptions pool_options_;
   const std::shared_ptr<Backend> native_;
   const uint64_t token_prefix_;
   uint64_t token_count_ = 0;
@@ -242,10 +242,10 @@ class GatewayBackend final : public Backend {
 }  // namespace
 
 std::unique_ptr<Backend> CreateGatewayBackend(Runtime& runtime, std::string address,
-                                              std::string password, bool is_multiplexed,
+                                              std::string password, GatewayPoolOptions pool_options,
                                               std::shared_ptr<Backend> native) {
   return std::make_unique<GatewayBackend>(runtime, std::move(address), std::move(password),
-                                          is_multiplexed, std::move(native));
+                                          std::move(pool_options), std::move(native));
 }
 
 }  // namespace pairkv::bench
