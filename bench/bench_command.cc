@@ -118,7 +118,8 @@ void AddClientOptions(CLI::App& group, BenchOptions& options) {
   AddNumber(group, "--clients", options.client_count, 0, 1e6,
             "Client instances; at least one for each thread");
   AddList(group, "--gateways", options.gateway_addresses,
-          "Send the run through these RESP ports, with tokens: HOST:PORT or unix:PATH, comma-separated");
+          "Send the run through these RESP ports, with tokens: HOST:PORT or unix:PATH, "
+          "comma-separated");
   AddNumber(group, "--gateway-connections", options.gateway_pool.max_connection_count, 1, 10'000,
             "The most connections of one client to its gateway");
   AddList(group, "--gateway-setup", options.gateway_pool.setup_commands,

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "bench/gateway_backend.h"
 #include "bench/arrival_process.h"
 #include "bench/fault_injector.h"
+#include "bench/gateway_backend.h"
 #include "bench/history_recorder.h"
 #include "bench/results.h"
 #include "bench/valkey_backend.h"

@@ -102,8 +102,8 @@ Result ConvertExecReply(const resp::Value& reply) {
 
 class GatewayBackend final : public Backend {
  public:
-  GatewayBackend(Runtime& runtime, std::string address, std::string password, GatewayPoolOptions pool_options,
-                 std::shared_ptr<Backend> native)
+  GatewayBackend(Runtime& runtime, std::string address, std::string password,
+                 GatewayPoolOptions pool_options, std::shared_ptr<Backend> native)
       : runtime_(runtime),
         address_(std::move(address)),
         password_(std::move(password)),

@@ -60,7 +60,8 @@ void AddFrontEndFlags(CLI::App& command, FrontEndFlags& flags) {
       .add_option("--resp-socket", flags.resp.socket_path,
                   "Also serve them on this Unix socket, which takes less CPU time than TCP")
       ->check([](const std::string& path) {
-        return path.starts_with('/') ? "" : fmt::format("expected an absolute path, found \"{}\"", path);
+        return path.starts_with('/') ? ""
+                                     : fmt::format("expected an absolute path, found \"{}\"", path);
       })
       ->type_name("PATH");
   command

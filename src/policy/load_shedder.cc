@@ -24,8 +24,8 @@ void TrackPeak(double& estimate, double sample) {
 
 }  // namespace
 
-bool LoadShedder::ShouldRefuseInput(Time now, Duration total_busy_time,
-                                                 Duration input_delay, Ticket& last_input) {
+bool LoadShedder::ShouldRefuseInput(Time now, Duration total_busy_time, Duration input_delay,
+                                    Ticket& last_input) {
   // `total_busy_time` lacks the current iteration, so an interval ends only at the start of one.
   if (std::exchange(total_busy_time_, total_busy_time) != total_busy_time &&
       now - interval_start_time_ >= kSheddingInterval) {

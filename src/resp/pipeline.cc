@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/prefetch.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "resp/client_list.h"
@@ -282,8 +281,6 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
                                                              bool is_shared = false) {
     const auto self = weak_self.lock();
     if (!self) return;
-    PrefetchObject(batch[0]);
-    if (batch[0]->key_hashes.empty()) PrefetchObject(*self);
     (*self)->budget_.EndCall(charge, value_count, result.results);
     // An operation's failure may depend on the other tasks of its transaction.
     const bool is_final =

@@ -45,10 +45,12 @@ class RespServerImpl final : public RespServer,
   absl::Status Listen() {
     if (state_.member_index > 0) return absl::OkStatus();
     std::vector<std::string> addresses = {state_.options.listen_address};
-    if (!state_.options.socket_path.empty()) addresses.push_back("unix:" + state_.options.socket_path);
+    if (!state_.options.socket_path.empty())
+      addresses.push_back("unix:" + state_.options.socket_path);
     for (const std::string& address : addresses) {
       absl::StatusOr<std::unique_ptr<Listener>> listener = state_.runtime.Listen(
-          address, [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); });
+          address,
+          [this](std::unique_ptr<Connection> connection) { Accept(std::move(connection)); });
       if (!listener.ok()) return listener.status();
       listeners_.push_back(*std::move(listener));
     }

@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "common/prefetch.h"
 #include "resp/interpreter.h"
 
 namespace pairkv::resp {
@@ -76,8 +75,6 @@ bool Session::IsIdle() const {
 }
 
 size_t Session::OnData(std::string_view input) {
-  // With hundreds of connections, none is in the cache when its turn comes.
-  PrefetchObject(this);
   if (const std::optional<Time> since = pipeline_.unknown_writes().open_pipeline_time();
       since && !state_.transaction && IsIdle() && end_detector_.HasPipelineEnded(*since)) {
     pipeline_.unknown_writes().EndPipeline();

@@ -18,7 +18,8 @@ Endpoints MakeUnixEndpoint(const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (path.size() >= sizeof(address.sun_path)) {
     return absl::InvalidArgumentError(fmt::format("the socket path \"{}\" exceeds {} bytes",
-                                                  absl::CEscape(path), sizeof(address.sun_path) - 1));
+                                                  absl::CEscape(path),
+                                                  sizeof(address.sun_path) - 1));
   }
   path.copy(address.sun_path, path.size());
   Endpoint endpoint{.length = sizeof(address)};
