@@ -7,9 +7,13 @@
 #include "absl/algorithm/container.h"
 #include "absl/functional/function_ref.h"
 #include "common/format_version.h"
+#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
+
+// Bounds the memory of the replay. A segment of the main job has about as many.
+constexpr size_t kMaxSortedRecordCount = size_t{1} << 18U;
 
 // The valid batches at the start of a segment.
 struct SegmentScan {
@@ -20,6 +24,15 @@ struct SegmentScan {
   std::string damage;  // Empty if there is none.
 };
 
+struct PositionedRecord : LogRecord {
+  LogPosition position = 0;
+};
+
+absl::Status MakeRecordError(const LogRecord& record, LogPosition position) {
+  return absl::DataLossError(fmt::format("the log record of bucket {} at position {} is malformed",
+                                         record.bucket, position));
+}
+
 using RecordVisitor = absl::FunctionRef<bool(const LogRecord&, LogPosition)>;
 
 absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
@@ -28,20 +41,18 @@ absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
     const LogPosition position = header.GetEndPosition() - decoder.remaining().size();
     LogRecord record;
     if (!decoder.Read(record) || record.type > RecordType::kIdentity || !visit(record, position)) {
-      return absl::DataLossError(fmt::format(
-          "the log record of bucket {} at position {} is malformed", record.bucket, position));
+      return MakeRecordError(record, position);
     }
   }
   return absl::OkStatus();
 }
 
-absl::StatusOr<SegmentScan> ScanSegment(Disk& disk, const SegmentName& name, RecordVisitor visit) {
-  const absl::StatusOr<FileContent> content = disk.ReadFile(name.ToString());
-  if (!content.ok()) return content.status();
-  SegmentScan scan{.file_bytes = content->size()};
+absl::StatusOr<SegmentScan> ScanSegment(const SegmentName& name, std::string_view content,
+                                        RecordVisitor visit) {
+  SegmentScan scan{.file_bytes = content.size()};
   size_t offset = 0;
-  while (const std::optional<BatchHeader> header = ReadBatchHeader(name, *content, offset)) {
-    const std::optional<std::string_view> payload = ReadBatchPayload(*header, *content, offset);
+  while (const std::optional<BatchHeader> header = ReadBatchHeader(name, content, offset)) {
+    const std::optional<std::string_view> payload = ReadBatchPayload(*header, content, offset);
     scan.has_torn_write = !payload;
     if (!payload) break;
     if (!scan.last_batch) scan.start_position = header->start_position;
@@ -50,14 +61,31 @@ absl::StatusOr<SegmentScan> ScanSegment(Disk& disk, const SegmentName& name, Rec
     offset += header->GetPaddedBytes();
   }
   // A batch is written only after its predecessor is durable, so no header follows a torn write.
-  for (size_t later = offset + kDiskBlockBytes; later < content->size(); later += kDiskBlockBytes) {
-    if (ReadBatchHeader(name, *content, later)) {
+  for (size_t later = offset + kDiskBlockBytes; later < content.size(); later += kDiskBlockBytes) {
+    if (ReadBatchHeader(name, content, later)) {
       scan.damage = fmt::format("{} has an invalid batch at offset {} and a valid one at {}",
                                 name.ToString(), offset, later);
       break;
     }
   }
   return scan;
+}
+
+// In the order of the log, each record would find the state of its bucket outside the cache.
+absl::Status ReplayByBucket(std::vector<PositionedRecord>& records,
+                            WriteAheadLog::Delegate& delegate) {
+  constexpr size_t kPrefetchDistance = 4;
+  std::ranges::stable_sort(records, {}, &PositionedRecord::bucket);
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (index + kPrefetchDistance < records.size())
+      PrefetchString(records[index + kPrefetchDistance].bytes);
+    const PositionedRecord& record = records[index];
+    const bool is_valid = record.type == RecordType::kImage
+                              ? delegate.RestoreImage(record.bucket, record.bytes)
+                              : delegate.ReplayEntry(record.bucket, record.bytes);
+    if (!is_valid) return MakeRecordError(record, record.position);
+  }
+  return absl::OkStatus();
 }
 
 class LogRecovery {
@@ -118,7 +146,9 @@ class LogRecovery {
       if (index + 1 < names_.size() && name.sequence + 1 != names_[index + 1].sequence) {
         return fmt::format("segment {} is missing", name.sequence + 1);
       }
-      const absl::StatusOr<SegmentScan> scan = ScanSegment(disk_, name, find_bases);
+      const absl::StatusOr<FileContent> content = disk_.ReadFile(name.ToString());
+      if (!content.ok()) return content.status();
+      const absl::StatusOr<SegmentScan> scan = ScanSegment(name, *content, find_bases);
       if (!scan.ok()) return scan.status();
       if (!scan->damage.empty()) return scan->damage;
       if (files.retained.empty()) {
@@ -149,21 +179,31 @@ class LogRecovery {
   }
 
   absl::Status ReplayRecords(WriteAheadLog::Delegate& delegate) {
-    const auto replay = [&](const LogRecord& record, LogPosition position) {
+    std::vector<PositionedRecord> records;
+    absl::Status status;
+    const auto replay_records = [&] {
+      status = ReplayByBucket(records, delegate);
+      records.clear();
+      return status.ok();
+    };
+    const auto collect = [&](const LogRecord& record, LogPosition position) {
       if (record.type == RecordType::kIdentity || record.type == RecordType::kDrop ||
           position < base_positions_[record.bucket]) {
         return true;
       }
       log_.pins.AddRecord(record, position);
-      return record.type == RecordType::kImage ? delegate.RestoreImage(record.bucket, record.bytes)
-                                               : delegate.ReplayEntry(record.bucket, record.bytes);
+      records.push_back({record, position});
+      return records.size() < kMaxSortedRecordCount || replay_records();
     };
     for (const Segment& segment : log_.files.retained) {
-      const absl::StatusOr<SegmentScan> scan = ScanSegment(disk_, segment.name, replay);
-      if (!scan.ok()) return scan.status();
+      const absl::StatusOr<FileContent> content = disk_.ReadFile(segment.name.ToString());
+      if (!content.ok()) return content.status();
+      const absl::StatusOr<SegmentScan> scan = ScanSegment(segment.name, *content, collect);
+      if (!scan.ok()) return status.ok() ? scan.status() : status;
       if (!scan->last_batch || scan->last_batch->GetEndPosition() != segment.end_position) {
         return absl::DataLossError(segment.name.ToString() + " changed during recovery");
       }
+      if (!replay_records()) return status;
     }
     return absl::OkStatus();
   }
