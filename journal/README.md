@@ -29,7 +29,7 @@ the present.
 - [large-buckets](large-buckets.md): copying, compacting and scanning a bucket in slices
 - [large-nodes](large-nodes.md): stalls, process exit and image pace with 1-2M accounts per node
 - [read-confirmation](read-confirmation.md): keeping a replaced primary from answering, and why leases went
-- [read-receipts](read-receipts.md): confirming a read before the syncs of other buckets; built, measured and reverted
+- [read-receipts](read-receipts.md): confirming a read before the syncs of other buckets
 - [node-profile](node-profile.md): where a saturated node's time goes, and a proposal for passes over a batch
 - [old-disks](old-disks.md): recognizing a data directory that was restored from a copy
 - [operator-confirmation](operator-confirmation.md): lone disks, cold starts, copies and forks that wait for one command
@@ -109,6 +109,7 @@ the present.
 
 - [write-ahead-log](write-ahead-log.md): segments, syncs and compaction
 - [tail-latency](tail-latency.md): latency during compaction and table growth
+- [sync-path](sync-path.md): what a request waits for, the limit of a shared disk, stalls, and the time of a restart
 - [memory](memory.md): bytes for each key
 - [small-hashes](small-hashes.md): a compact form for small hashes
 - [baseline](baseline.md): the first complete measurement

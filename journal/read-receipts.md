@@ -1,8 +1,5 @@
 # Confirming a read before the syncs of other buckets
 
-**Reverted**, because [an overload test](#a-marginal-overload-test) fails with it. To restore it once that test has a margin,
-revert the commit "Revert read receipts until admission has a margin" and its successor. The text below describes the reverted code.
-
 ## Problem
 
 A read needs the backup's confirmation of its epoch, and got it from the `BatchAck` of the next batch. The
@@ -15,9 +12,8 @@ A read whose bucket has no uncommitted immediate entry (`Replicator::IsCommitted
 its batch. That queue completes at the batch's `BatchAck` or `Receipt`, whichever is first. Every other read, and
 every vote, resolve and scan, waits as before.
 
-The primary sends a `ReceiptRequest` behind the batch, in the same packet, if the batch has such reads, an
-unacknowledged batch needs a sync, format 5 is active, and its event loop is not busy. The backup answers at once,
-unless the `BatchAck` has left already, or that or an earlier pending one rejects an item.
+A batch with such reads has the flag `kNeedsReceipt`. The backup then sends a `Receipt` at once, unless the `BatchAck` has left already, or that or
+an earlier pending one rejects an item. Release 0.2.1 ignores the flag and never sets it, so it needs no format version.
 
 A read is now answered in exactly the states in which it was answered on a link that carried only its own bucket:
 
@@ -42,10 +38,24 @@ read of new values also needs `IS_COMMITTED(1)`. The wait for other buckets was 
 | Acknowledge batches without a sync out of order | Not built. It misses a read that shares its batch with a write, and complicates resends |
 | A separate stream of confirmations | Not built. It needs its own sequence, resends, hold and list of epochs |
 | A receipt for the existing batch | Chosen. It is only a hint, so losing it needs no handling |
+| A request message for it, which only an idle primary sends | The first design, reverted in `ba85190`. It left out the loads at which reads wait longest |
+| Three hops: client, backup, primary, client | Not built. It saves one hop between nodes, about 0.05 ms at 30,000 ops/s. But the request and its reply use different connections, so with 200 nodes each needs an acknowledgement of its own: five packets instead of four. The primary would also have to order it with the client's direct requests |
 | When busy, a receipt that only joins another packet | Built, measured below, and removed |
 | Test the key's version instead of the bucket | Not built. It would help only buckets with a hot key |
 
 ## Measurements
+
+The present design, switched in the running nodes. Times are in ms. [Steal time](sync-path.md#stalls) decided the second run of each rate on eight nodes.
+
+| Nodes; ops/s | Without: read p50, p99; trade p50 | With receipts |
+| --- | --- | --- |
+| 4; 50,000, a shared machine | 0.72, 5.6; 1.25 and 0.68, 2.2; 1.18 | 0.38, 1.8; 1.18 and 0.34, 38 (a disk stall); 1.14 |
+| 8; 30,000 | 0.41, 1.7; 1.53 and 0.57, 20; 1.87 (1 core withheld) | 0.33, 0.8; 1.53 and 0.43, 14; 2.22 (6 cores) |
+| 8; 100,000 | 3.13, 8.1; 5.63 and 3.28, 25; 5.92 (both 3 cores) | 1.81, 7.7; 5.95 (2 cores) and 3.74, 226; 11.0 (6 cores) |
+
+A busy loop sends to each partner in every iteration anyway, so there a receipt seldom needs a packet of its own.
+
+### The first design
 
 `bench/reference.py --accounts 1000000 --duration 4 --warm-up 2` without poll pacing, on 32 cores of a virtual
 machine; three alternating runs. This build still sent receipts with other packets when it was busy. Times are in ms.
@@ -63,7 +73,7 @@ machine; three alternating runs. This build still sent receipts with other packe
 - The read p99 halves at 30,000 ops/s, but the median gains only 12%, and misses the goal of 0.3 ms. The estimate of 43%
   came from a log on tmpfs with four nodes. With eight nodes a link is less often behind a sync, and the four hops remain.
 - Trades cost 0.05 ms more. Why is not known.
-- At 100,000 ops/s reads gained nothing beyond the noise, and trades may have lost. So a busy primary now requests
+- At 100,000 ops/s reads gained nothing beyond the noise, and trades may have lost. So a busy primary then requested
   no receipts. "Busy" is a moving average of more than 2.5 waiters for each flush. That threshold is an estimate, and the final
   build has not had a reference run.
 - Both builds collapsed at 200,000 ops/s on this machine, with half of the trades late, at 44-48 us/op.
@@ -79,4 +89,5 @@ machine; three alternating runs. This build still sent receipts with other packe
 | With it only while the loop is not busy; dropped | 0.787 | 0.804 | 0.697 |
 
 These are single runs of one seed, and the differences have both signs. The share with 60 clients is at the limit in
-every build, so any change of timing can decide the test. Its bound is unchanged; admission needs a margin there.
+every build, so any change of timing can decide the test. With the present design the shares were 0.68 for 1 client and 0.66 for 60, and three
+closed-loop tests saw refusals. No test changed: [admission](admission.md) was reworked, and the shares are now 0.79-0.85.
