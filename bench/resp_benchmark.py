@@ -26,6 +26,8 @@ import redis
 
 RUN_SECONDS = 2
 RANDOM_KEY = "key:__rand_int__"
+EXPIRING_KEY = "key:expiring:__rand_int__"
+MEDIUM_KEY = "key:medium:__rand_int__"
 KEY_COUNT = 100_000
 VALUE = "v" * 100
 HASH_KEY = "key:hash"
@@ -288,6 +290,10 @@ BENCHMARK_OPTIONS = {
     "hset of 1 in 1000, 50 x 1": build_options(50, 1, "HSET", HASH_KEY, *HASH_ITEMS[:2]),
     "hmget of 100, 4 x 1": build_options(4, 1, "HMGET", HASH_KEY, *HASH_ITEMS[:200:2]),
     "del of 10, 50 x 1": build_options(50, 1, "DEL", *["key:absent:__rand_int__"] * 10),
+    "setex, 50 x 16": build_options(50, 16, "SETEX", EXPIRING_KEY, "600", VALUE),
+    "ttl, 50 x 16": build_options(50, 16, "TTL", EXPIRING_KEY),
+    "set of 100 KB, 16 x 1": build_options(16, 1, "-r", "256", "SET", MEDIUM_KEY, "v" * 100_000),
+    "get of 100 KB, 16 x 1": build_options(16, 1, "-r", "256", "GET", MEDIUM_KEY),
     "dbsize, 1 x 1": build_options(1, 1, "DBSIZE"),
 }
 RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]

@@ -81,6 +81,9 @@ the present.
 
 - [client-packages](client-packages.md): who resends, and what counts as an outcome
 - [resp-front-end](resp-front-end.md): pipelines that are ordered and still fast
+- [gateway-cpu](gateway-cpu.md): the system calls of a request, Unix sockets, and the end of read reservations
+- [gateway-threads](gateway-threads.md): several cores behind one port
+- [gateway-overload](gateway-overload.md): which requests a saturated gateway may refuse
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
 - [token-requests](token-requests.md): issue times, tokens in one round, and format 5

@@ -1,0 +1,37 @@
+# A gateway whose own core is the limit
+
+## Problem
+
+The nodes' [credits](admission.md) do not reach a backlog that waits in a gateway's sockets and pipelines. At 60,000 operations per second, one core with a capacity of about 35,000
+answered 5,000 on time and no trade, and had not recovered a second after the overload.
+
+RESP makes refusing hard in three ways:
+
+- **A bulk pipeline looks like an overload.** It also sends faster than it is answered, and the manual promises never to refuse it.
+- **A token cannot be refused plainly.** A library may have resent it unseen, so the reply is `-UNKNOWN`, which brings resends and [holds back the connection](tokens-by-default.md#a-write-behind-an-open-token).
+- **A refusal costs the same system calls as a reply,** and those are [half of the time](gateway-cpu.md) of a pooled request.
+
+## Design
+
+Only a *multiplexed* connection can build an unbounded backlog of urgent requests. A pool's callers wait for their replies, so its backlog is at most its size. A connection counts as multiplexed
+after four inputs of whole requests, each below 4 KiB, that arrived while earlier ones had no reply. It stops counting when its queue fills while its latency is still low: that is a bulk.
+
+An overload starts after four intervals of 10 ms in which the loop worked 90% of the time and most such requests were late. Slow nodes leave the loop idle, so they start none. The server then admits
+*everything* until its backlog is 12 ms of work, and *nothing* until it is 6 ms. Independent decisions with a probability p would admit a trade of three reads with p cubed.
+A commit with a version check is always admitted.
+
+`CLIENT OVERLOAD REFUSE` lets a client that knows its own resends have tokens refused too, with a reply of their own.
+
+## What failed
+
+One gateway core, 10 clients, single runs on a shared machine whose speed varied twofold. Thousands of operations per second that were on time.
+
+| Attempt | Result |
+| --- | --- |
+| A backlog limit of the current rate times 10-20 ms | With 640 connections, 1-5 of 38. A lower limit lowered the rate, which lowered the limit, until the core only refused. The rate now falls slowly, and the limit is at least two requests for each active connection: 19, and 34 in a later run |
+| Intervals that end at any input | At 3x the overload was never found, and the goodput was 0. One iteration took several intervals, and its time counts only at its end |
+| A larger backlog, for fuller batches | It was slower. With 20,000 queued requests one took 25 us instead of 8-10, in cache misses |
+| Huge pages against those misses | 101 and 108, against 89 and 105. Within the noise |
+| Every connection with a full queue is a bulk | Ten stock connections at 1.5x filled theirs before the overload was found: 0 |
+| Refusing stock tokens with `-UNKNOWN`, once refusing all else is not enough | 2 and then 0 at 3x, against 76-89 without such refusals |
+| [`BacklogMonitor`](admission.md#the-client), to spare a large closed loop | Not built. It needs 0.75 s, and it cannot count arrivals that wait in a socket. So multiplexed callers with over 100 ms of work in flight are refused, although their number is constant |
