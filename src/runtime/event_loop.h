@@ -28,7 +28,7 @@ struct EventLoopOptions {
   Duration max_spin_duration{};
   // A loop whose clients get many replies leaves its sockets unwatched for at most this long. See
   // PollModerator. A server sets it to 0.
-  Duration max_poll_interval{400};
+  Duration max_poll_interval = std::chrono::milliseconds(1);
   // Lets connections send small writes over UDP. See docs/datagrams.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time
