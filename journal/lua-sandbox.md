@@ -114,7 +114,16 @@ A returned error rolls back, as a raised one does. `return redis.error_reply(...
 | Gateway CPU for each operation | 93 us | 70-71 us |
 | Node CPU for each operation | 96-98 us | 97-98 us |
 
-The last row shows nothing: these nodes poll, and used their whole cores in both styles. The share of late trades under faults needs a large cluster, and is not measured here.
+The last row shows nothing: these nodes poll, and used their whole cores in both styles. So I ran 4 nodes with `--spin-us 0` and 2 gateways, alternately, on a shared machine:
+
+| | Versioned | Scripted |
+| --- | --- | --- |
+| Node CPU for each operation, at 20,000 ops/s | 121, 119, 116 us | 126, 127, 116 us |
+| Gateway CPU | 69, 78, 75 us | 52, 56, 66 us |
+| Late trades at 10,000 ops/s, with a kill, a pause and an empty disk in 36 s | 0.23%, 0.08% | 0.26%, 0.18% |
+
+Scripts cost the nodes up to 7% more, and nodes and gateways together 5-7% less. One fault stops half of the buckets of so small a cluster,
+so these runs cannot show the target of 0.01% late trades. That needs the full size, where it is not measured.
 
 The benchmark's script cannot compute XXH3, so its records' checksum omits the three fields that it rewrites. The audit checks those. A record keeps its size,
 where the versioned trade draws a new one from the same distribution, so the benchmark does not measure a value that outgrows its reservation.
