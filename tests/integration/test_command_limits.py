@@ -1,5 +1,6 @@
 """Each command at and just past each of its limits, on nodes with a memory cap."""
 
+import hashlib
 import random
 import zlib
 
@@ -16,6 +17,8 @@ MAX_ELEMENT_COUNT = 100_000
 MAX_COMMAND_COUNT = 1000
 MAX_WATCH_COUNT = 10_000
 MAX_TRANSACTION_BYTES = 16 * 2**20
+MAX_SCRIPT_BYTES = 256 * 2**10
+MAX_SCRIPT_KEY_COUNT = 256
 MAX_INLINE_BYTES = 64 * 2**10
 
 # In a template, "?" stands for the argument whose size is tested, and "new" for an unused key.
@@ -50,7 +53,7 @@ CREATING_COMMANDS = {
 # They take no key, field, value or pattern.
 COMMANDS_WITHOUT_LIMITS = {
     *("HELLO", "AUTH", "SELECT", "READONLY", "READWRITE", "CLIENT", "QUIT", "RESET", "DBSIZE"),
-    *("INFO", "COMMAND", "TIME", "DISCARD", "UNWATCH", "TXN.NORETRY"),
+    *("INFO", "COMMAND", "TIME", "DISCARD", "UNWATCH", "TXN.NORETRY", "SLOWLOG"),
 }
 
 
@@ -75,6 +78,29 @@ def list_cases(generator):
     def build_transaction(commands):
         return [["MULTI"], *commands, ["EXEC"]]
 
+    def list_script_cases(name):
+        def build_call(source="return 1", keys=(), arguments=()):
+            if "SHA" not in name:
+                return [[name, source, len(keys), *keys, *arguments]]
+            digest = hashlib.sha1(source.encode()).hexdigest()
+            return [["SCRIPT", "LOAD", source], [name, digest, len(keys), *keys, *arguments]]
+
+        return [
+            (f"{name} body", lambda excess: build_call(" " * (MAX_SCRIPT_BYTES + excess))),
+            (f"{name} key", lambda excess: build_call(keys=["k" * (MAX_NAME_BYTES + excess)])),
+            (
+                f"{name} keys",
+                lambda excess: build_call(
+                    keys=[f"s{index}" for index in range(MAX_SCRIPT_KEY_COUNT + excess)]
+                ),
+            ),
+            # The count of the arguments and the length of this one take four bytes.
+            (
+                f"{name} argument",
+                lambda excess: build_call(arguments=["a" * (MAX_SCRIPT_BYTES - 4 + excess)]),
+            ),
+        ]
+
     def build_large_mset(excess):
         sizes = [MAX_TRANSACTION_BYTES // 4 - 16 + extra for extra in (0, 0, 0, excess)]
         return ["MSET", *(word for size in sizes for word in expand_template("new ?", size))]
@@ -96,6 +122,11 @@ def list_cases(generator):
         *(size_case(template, MAX_NAME_BYTES) for template in KEY_TEMPLATES),
         *(size_case(template, MAX_VALUE_BYTES) for template in VALUE_TEMPLATES),
         *(count_case(*template, MAX_ELEMENT_COUNT) for template in COUNT_TEMPLATES),
+        *(
+            case
+            for name in ("EVAL", "EVAL_RO", "EVALSHA", "EVALSHA_RO")
+            for case in list_script_cases(name)
+        ),
         count_case("WATCH", [], MAX_WATCH_COUNT),
         count_case("TXN.RUN new RETAIN 600 HDEL new", [], MAX_ELEMENT_COUNT),
         (
