@@ -133,7 +133,7 @@ func (client *Client) CommitWithToken(
 	ctx context.Context, token Token, commands ...Command,
 ) (Result, error) {
 	block := append([]Command{append(Command{"TXN.ID"}, token.listArguments()...)}, commands...)
-	return sendUntilKnown(ctx, token, func() ([]any, error) {
+	return client.sendUntilKnown(ctx, token, func() ([]any, error) {
 		replies, err := client.sendBlock(block)
 		if err != nil {
 			return nil, err
@@ -142,18 +142,24 @@ func (client *Client) CommitWithToken(
 	})
 }
 
-func sendUntilKnown(
+func (client *Client) hasFailed(ctx context.Context, token Token) bool {
+	outcome, err := client.GetOutcome(ctx, token)
+	return err == nil && outcome == TokenFailed
+}
+
+func (client *Client) sendUntilKnown(
 	ctx context.Context, token Token, send func() ([]any, error),
 ) (result Result, err error) {
-	repeatSends(ctx, func(_ context.Context, sendIndex int) bool {
+	repeatSends(ctx, func(ctx context.Context, sendIndex int) bool {
 		replies, sendErr := send()
 		outcome := classifyError(sendErr)
 		switch {
 		case outcome == Committed:
 			result = Result{Outcome: Committed, Token: token, Replies: replies}
-		case outcome == refused && sendIndex == 0:
-			err = sendErr
-		case outcome == refused: // The refusal of a resend says nothing about the earlier sends.
+		// The refusal of a resend says nothing about the earlier sends, but the token does.
+		case outcome == refused && (sendIndex == 0 || client.hasFailed(ctx, token)):
+			result, err = Result{}, sendErr
+		case outcome == refused:
 			result = Result{Outcome: Unknown, Token: token, Message: sendErr.Error()}
 		default:
 			result = Result{Outcome: outcome, Token: token, Message: sendErr.Error()}

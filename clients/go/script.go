@@ -30,7 +30,7 @@ func (client *Client) RunScript(ctx context.Context, call ScriptCall) (Result, e
 func (client *Client) RunScriptWithToken(
 	ctx context.Context, token Token, call ScriptCall,
 ) (Result, error) {
-	return sendUntilKnown(ctx, token, func() ([]any, error) {
+	return client.sendUntilKnown(ctx, token, func() ([]any, error) {
 		connection := client.pool.Get()
 		defer client.releaseConnection(connection)
 		if err := checkConnection(connection); err != nil {

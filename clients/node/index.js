@@ -167,8 +167,16 @@ class Client {
   }
 
   getOutcome(token) {
+    return this.#readOutcome(token, this.#getDeadline());
+  }
+
+  #readOutcome(token, deadline) {
     const send = () => this.#redis.call("TXN.RESULT", ...listTokenArguments(token));
-    return repeatRead(send, this.#getDeadline());
+    return repeatRead(send, deadline);
+  }
+
+  async #hasFailed(token, deadline) {
+    return (await this.#readOutcome(token, deadline).catch(() => undefined)) === "FAILED";
   }
 
   #getDeadline() {
@@ -217,8 +225,10 @@ class Client {
       } catch (error) {
         if (error instanceof CommandError) throw error;
         const outcome = classifyError(error);
-        if (!outcome && sendIndex === 0) throw new CommandError(error.message, { cause: error });
-        // The refusal of a resend says nothing about the earlier sends.
+        // The refusal of a resend says nothing about the earlier sends, but the token does.
+        if (!outcome && (sendIndex === 0 || (await this.#hasFailed(token, deadline)))) {
+          throw new CommandError(error.message, { cause: error });
+        }
         result = { outcome: outcome ?? "unknown", token, message: error.message };
         if (outcome !== "unknown" || error.message.startsWith(ISSUE_TIME_ERROR_PREFIX)) break;
       }

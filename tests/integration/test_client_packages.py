@@ -5,12 +5,13 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
 import pytest
 from harness import LOOPBACK, REPOSITORY, run_in_background, wait_until
-from resp_support import NODE_PROJECT, RECENT_PYTHON, run_program
+from resp_support import NODE_PROJECT, RECENT_PYTHON, run_program, run_proxy
 
 CLIENTS = REPOSITORY / "clients"
 PROGRAMS = Path(__file__).with_name("package_users")
@@ -84,9 +85,23 @@ def test_every_trade_commits_once_through_faults(
         )
         assert program.poll() is None
 
+    has_dropped = threading.Event()
+
+    def drop_first_script_error(server, client):
+        while data := server.recv(65536):
+            if b"-BROKEN" in data and not has_dropped.is_set():
+                has_dropped.set()
+                return
+            client.sendall(data)
+
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     url = f"redis://{LOOPBACK}:{base_port}"
-    with run_in_background(*command, url, env=environment, **pipes) as program:
+    with (
+        run_proxy(base_port, drop_first_script_error) as proxy_port,
+        run_in_background(
+            *command, url, f"redis://{LOOPBACK}:{proxy_port}", env=environment, **pipes
+        ) as program,
+    ):
         for signal_number in [signal.SIGKILL] * 3 + [signal.SIGTERM]:
             wait_for_trades()
             gateway.send_signal(signal_number)
@@ -101,6 +116,7 @@ def test_every_trade_commits_once_through_faults(
         wait_for_trades()
         output = program.communicate(timeout=60)[0]
     assert program.returncode == 0
+    assert has_dropped.is_set()
     keys = [f"{prefix}:{name}" for name in ("buyer", "seller", "payer", "payee", "donor", "bank")]
     assert list(map(int, observer.mget(keys))) == [-int(output), int(output)] * 3
 

@@ -83,32 +83,6 @@ def _repeat_read(send: Callable[[], Any], deadline: float) -> Any:
     raise UnavailableError(str(last_error)) from last_error
 
 
-def _send_until_known(send: Callable[[Token], list[Any]], token: Token, deadline: float) -> Result:
-    for send_index, _ in enumerate(_iterate_sends(deadline)):
-        try:
-            return Result(Outcome.COMMITTED, token, send(token))
-        except redis.RedisError as error:
-            outcome = _classify_error(error)
-            if outcome is None and send_index == 0:
-                raise CommandError(str(error)) from error
-            # The refusal of a resend says nothing about the earlier sends.
-            result = Result(outcome or Outcome.UNKNOWN, token, message=str(error))
-            if outcome is not Outcome.UNKNOWN or str(error).startswith(ISSUE_TIME_ERROR_PREFIX):
-                break
-    return result
-
-
-def _commit_write(
-    send: Callable[[Token], list[Any]], key: Argument, token: Token | None, deadline: float
-) -> Result:
-    """Without `token`, each conflict is retried with a new token in the bucket of `key`."""
-    for _ in _iterate_sends(deadline):
-        result = _send_until_known(send, token or create_token(key), deadline)
-        if result.outcome is not Outcome.CONFLICT or token is not None:
-            break
-    return result
-
-
 def _set_up_connection(connection: Any) -> None:
     try:
         connection.on_connect()
@@ -197,12 +171,15 @@ class Client:
             except redis.exceptions.NoScriptError:
                 return [self._redis.execute_command(*prefix, "EVAL", source, *suffix)]
 
-        return _commit_write(send, keys[0] if keys else b"", token, self._get_deadline())
+        return self._commit_write(send, keys[0] if keys else b"", token, self._get_deadline())
 
     def get_outcome(self, token: Token) -> TokenOutcome:
         """Says how the write of `token` has ended, without sending it."""
+        return self._read_outcome(token, self._get_deadline())
+
+    def _read_outcome(self, token: Token, deadline: float) -> TokenOutcome:
         command = ("TXN.RESULT", *token.list_arguments())
-        reply = _repeat_read(lambda: self._redis.execute_command(*command), self._get_deadline())
+        reply = _repeat_read(lambda: self._redis.execute_command(*command), deadline)
         return TokenOutcome(reply.decode())
 
     def _get_deadline(self) -> float:
@@ -232,4 +209,40 @@ class Client:
         def send(send_token: Token) -> list[Any]:
             return self._send_block([("TXN.ID", *send_token.list_arguments()), *commands])[1:]
 
-        return _commit_write(send, key, token, deadline)
+        return self._commit_write(send, key, token, deadline)
+
+    def _commit_write(
+        self,
+        send: Callable[[Token], list[Any]],
+        key: Argument,
+        token: Token | None,
+        deadline: float,
+    ) -> Result:
+        """Without `token`, each conflict is retried with a new token in the bucket of `key`."""
+        for _ in _iterate_sends(deadline):
+            result = self._send_until_known(send, token or create_token(key), deadline)
+            if result.outcome is not Outcome.CONFLICT or token is not None:
+                break
+        return result
+
+    def _send_until_known(
+        self, send: Callable[[Token], list[Any]], token: Token, deadline: float
+    ) -> Result:
+        for send_index, _ in enumerate(_iterate_sends(deadline)):
+            try:
+                return Result(Outcome.COMMITTED, token, send(token))
+            except redis.RedisError as error:
+                outcome = _classify_error(error)
+                # The refusal of a resend says nothing about the earlier sends, but the token does.
+                if outcome is None and (send_index == 0 or self._has_failed(token, deadline)):
+                    raise CommandError(str(error)) from error
+                result = Result(outcome or Outcome.UNKNOWN, token, message=str(error))
+                if outcome is not Outcome.UNKNOWN or str(error).startswith(ISSUE_TIME_ERROR_PREFIX):
+                    break
+        return result
+
+    def _has_failed(self, token: Token, deadline: float) -> bool:
+        try:
+            return self._read_outcome(token, deadline) is TokenOutcome.FAILED
+        except (CommandError, UnavailableError):
+            return False

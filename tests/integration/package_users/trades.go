@@ -65,8 +65,10 @@ func checkScripts(ctx context.Context, client *pairkv.Client) {
 	}
 	failure, err := client.RunScript(ctx, makeCall(failingScript, "CHECKFAILED no coins", "go:to"))
 	expectText("check_failed CHECKFAILED no coins <nil>", failure.Outcome, failure.Message, err)
-	_, err = client.RunScript(ctx, makeCall(failingScript, "BROKEN rule", "go:to"))
-	expectText("BROKEN rule", err)
+	for _, url := range os.Args[1:] {
+		_, err = pairkv.NewClient(url).RunScript(ctx, makeCall(failingScript, "BROKEN rule", "go:to"))
+		expectText("BROKEN rule", err)
+	}
 	replies, err := client.Read(ctx, command{"GET", "go:to"})
 	expectText("[[53]] <nil>", replies, err)
 }

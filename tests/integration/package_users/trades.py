@@ -43,11 +43,12 @@ for _ in range(2):
     assert moved.replies == [5]
 failure = client.run_script(FAILING_SCRIPT, ["python:to"], ["CHECKFAILED no coins"])
 assert (failure.outcome, failure.message) == (Outcome.CHECK_FAILED, "CHECKFAILED no coins")
-try:
-    client.run_script(FAILING_SCRIPT, ["python:to"], ["BROKEN rule"])
-    sys.exit("the error of a script was ignored")
-except pairkv.CommandError as error:
-    assert str(error) == "BROKEN rule"
+for url in sys.argv[1:]:
+    try:
+        pairkv.Client(url, 60).run_script(FAILING_SCRIPT, ["python:to"], ["BROKEN rule"])
+        sys.exit("the error of a script was ignored")
+    except pairkv.CommandError as error:
+        assert str(error) == "BROKEN rule"
 assert client.read(("GET", "python:to")) == [b"5"]
 
 

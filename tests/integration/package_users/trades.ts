@@ -39,7 +39,11 @@ async function checkScripts() {
   }
   const failure = await client.runScript(FAILING_SCRIPT, ["node:to"], ["CHECKFAILED no coins"]);
   assert.equal(failure.outcome, "check_failed");
-  await assert.rejects(client.runScript(FAILING_SCRIPT, ["node:to"], ["BROKEN rule"]), /BROKEN rule/);
+  for (const url of process.argv.slice(2)) {
+    const other = new Client(url, { timeoutMs: 60000 });
+    await assert.rejects(other.runScript(FAILING_SCRIPT, ["node:to"], ["BROKEN rule"]), /BROKEN rule/);
+    other.close();
+  }
   await assert.rejects(client.runScript(MOVE_SCRIPT, ["node:from", "node:to"], [NaN]), CommandError);
   assert.deepEqual(await client.read([["GET", "node:to"]]), ["5"]);
 }
