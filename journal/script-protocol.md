@@ -91,10 +91,20 @@ One guild bank with a 600-byte JSON record, on the quiet machine with 1,000 nati
 
 Through two gateways on the shared machine, 5,000 a second had a p99 of 7.5 ms.
 
+A script follows a lock's owner into [its queue](overlapping-writes.md) only if it has a key there. The effect depends on the load:
+
+| Load | Ordinary transactions | Scripts |
+| --- | --- | --- |
+| Simulated: 3, 12 and 48 callers that each write 10 of 20 keys; commits in 2 s | 539, 529, 556 | 479, 390, 454 |
+| The main job at 20,000 a second with `--skew 1.2`, one run on a shared machine; the first column is guarded trades | 15% late; 8,806 queued retries | 0.006% late; 904 |
+
+The second row suggests that queues at unrelated homes capture trades of several warm keys, as they once captured the banks.
+
 ### What stands in the way
 
 The bank's node is then out of CPU time, at 50 us for each trade: 27% Lua and JSON, 15% kernel, and 58% a flat profile of the coordinator, the log and the codec, whose largest function has 6%.
-Beyond that rate it collapsed instead of refusing. Credits follow the delay of client requests, and this node's backlog is in the votes of its peers.
+Near that rate it collapsed in two of three runs, and I have no counters of them. My guess was that the backlog is in the votes of its peers, which credits do not see.
+After the rework of admission, one run on the shared machine with 32,000 a second did start credits, and 22,000 a second were on time.
 
 A client that does not know the hot key yet makes another bucket the home, and locks the bank for a round trip. The start of 1,000 clients caused 10,404 conflicts among 40,000 trades.
 A participant could refuse to lock a key that is far hotter than the home's. That was not built, because the conflicts end once each client has met the key.

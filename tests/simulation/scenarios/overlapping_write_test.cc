@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "chaos/script_executor.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv::overlapping_write_test {
@@ -13,7 +14,7 @@ namespace {
 using namespace std::chrono_literals;
 
 // Returns the commits of each caller in a closed loop of 2 s. Every call must commit.
-std::vector<int> RunCallers(Scenario& scenario, size_t caller_count) {
+std::vector<int> RunCallers(Scenario& scenario, size_t caller_count, bool uses_scripts) {
   SimCluster& cluster = scenario.cluster();
   SimRandom random(1);
   std::vector<std::string> keys(20);
@@ -25,7 +26,8 @@ std::vector<int> RunCallers(Scenario& scenario, size_t caller_count) {
     for (size_t index = 0; index < 10; ++index) {
       std::swap(keys[index], keys[index + random.DrawIndex(keys.size() - index)]);
     }
-    cluster.MakeExecutor(caller % cluster.clients().size())(
+    const TransactionExecutor executor = cluster.MakeExecutor(caller % cluster.clients().size());
+    (uses_scripts ? MakeScriptExecutor(executor) : executor)(
         MakeTrade({keys.begin(), keys.begin() + 10}), {}, [&, caller](const Result& result) {
           EXPECT_EQ(result.outcome, Outcome::kCommitted);
           commit_counts[caller] += result.is_committed() ? 1 : 0;
@@ -39,20 +41,29 @@ std::vector<int> RunCallers(Scenario& scenario, size_t caller_count) {
 
 int Sum(const std::vector<int>& counts) { return std::accumulate(counts.begin(), counts.end(), 0); }
 
-TEST(OverlappingWriteScenario, ContendersCommitNearlyAsOftenAsOneCallerAndNoneStarves) {
-  const int single_count = [] {
+void CompareContendersWithOneCaller(bool uses_scripts) {
+  const int single_count = [&] {
     Scenario scenario;
-    return Sum(RunCallers(scenario, 1));
+    return Sum(RunCallers(scenario, 1, uses_scripts));
   }();
   for (const size_t caller_count : {3, 12, 48}) {
     Scenario scenario;
-    const std::vector<int> counts = RunCallers(scenario, caller_count);
+    const std::vector<int> counts = RunCallers(scenario, caller_count, uses_scripts);
     fmt::print("{} callers: {} commits, at least {} each; one caller alone: {}\n", caller_count,
                Sum(counts), std::ranges::min(counts), single_count);
-    EXPECT_GE(Sum(counts), single_count * 3 / 4);
+    // A script can only queue at the bucket of one of its own keys.
+    EXPECT_GE(Sum(counts), uses_scripts ? single_count * 2 / 3 : single_count * 3 / 4);
     EXPECT_GE(std::ranges::min(counts) * 2 * static_cast<int>(caller_count), Sum(counts));
     scenario.FinishAndCheck();
   }
+}
+
+TEST(OverlappingWriteScenario, ContendersCommitNearlyAsOftenAsOneCallerAndNoneStarves) {
+  CompareContendersWithOneCaller(/*uses_scripts=*/false);
+}
+
+TEST(OverlappingWriteScenario, ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves) {
+  CompareContendersWithOneCaller(/*uses_scripts=*/true);
 }
 
 // At any other home the trades would lock the bank, and send its further trades there too.
