@@ -18,6 +18,7 @@ namespace {
 
 // For its map, its links and the replies that it has in flight.
 constexpr size_t kMemoryBytesPerThread = size_t{256} << 20U;
+constexpr size_t kMaxWorkerSeedCount = 8;
 constexpr Duration kCounterReportInterval = std::chrono::milliseconds(100);
 
 size_t ChooseMaxThreadCount(size_t memory_limit_bytes) {
@@ -65,7 +66,9 @@ GatewayThreads::~GatewayThreads() {
 }
 
 absl::StatusOr<FrontEnd> GatewayThreads::StartFirstFrontEnd() {
-  return StartMember(main_loop_, credentials_);
+  absl::StatusOr<FrontEnd> front_end = StartMember(main_loop_, credentials_, seed_addresses_);
+  if (front_end.ok()) main_client_ = front_end->client.get();
+  return front_end;
 }
 
 Counters GatewayThreads::SumCounters() {
@@ -76,16 +79,26 @@ Counters GatewayThreads::SumCounters() {
 }
 
 absl::StatusOr<FrontEnd> GatewayThreads::StartMember(EventLoop& loop,
-                                                     const Credentials& credentials) {
+                                                     const Credentials& credentials,
+                                                     std::vector<std::string> seed_addresses) {
   loop.memory_pool().set_limit_bytes(memory_limit_bytes_);
-  return StartFrontEnd(loop, flags_.front_end, credentials,
-                       {.seed_addresses = seed_addresses_, .unknown_sends = unknown_sends_},
-                       {group_, [&loop](Callback callback) { loop.Post(std::move(callback)); }});
+  return StartFrontEnd(
+      loop, flags_.front_end, credentials,
+      {.seed_addresses = std::move(seed_addresses), .unknown_sends = unknown_sends_},
+      {group_, [&loop](Callback callback) { loop.Post(std::move(callback)); }});
 }
 
 void GatewayThreads::StartWorker() {
   Worker& worker = workers_.emplace_back();
   worker.credentials = CloneCredentials(credentials_);
+  // The gateway's own seeds may have been removed since its start.
+  for (const NodeInfo& node : main_client_->GetMap().nodes()) {
+    if (node.is_up && worker.seed_addresses.size() < kMaxWorkerSeedCount) {
+      worker.seed_addresses.push_back(node.address);
+    }
+  }
+  worker.seed_addresses.insert(worker.seed_addresses.end(), seed_addresses_.begin(),
+                               seed_addresses_.end());
   try {
     worker.thread = std::thread([this, &worker] {
       const absl::Status status = RunWorker(worker);
@@ -105,7 +118,8 @@ absl::Status GatewayThreads::RunWorker(Worker& worker) {
     if (worker.is_stop_requested) return absl::OkStatus();
     worker.loop = loop.get();
   }
-  const absl::StatusOr<FrontEnd> front_end = StartMember(*loop, worker.credentials);
+  const absl::StatusOr<FrontEnd> front_end =
+      StartMember(*loop, worker.credentials, worker.seed_addresses);
   Timer memory_timer(*loop, [&] {
     MeasureMemory(*loop, worker.heap_bytes);
     memory_timer.Start(ComputeMeasurementInterval(loop->memory_pool().limit_bytes()));

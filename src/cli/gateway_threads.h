@@ -33,7 +33,8 @@ class GatewayThreads {
  private:
   struct Worker {
     std::thread thread;
-    Credentials credentials;  // Belongs to `thread`.
+    Credentials credentials;  // These two belong to `thread`.
+    std::vector<std::string> seed_addresses;
     // The rest is guarded by `mutex_`.
     EventLoop* loop = nullptr;
     bool is_stop_requested = false;
@@ -42,7 +43,8 @@ class GatewayThreads {
     std::optional<Credentials> new_credentials;  // Of a reload that preceded `loop`.
   };
 
-  absl::StatusOr<FrontEnd> StartMember(EventLoop& loop, const Credentials& credentials);
+  absl::StatusOr<FrontEnd> StartMember(EventLoop& loop, const Credentials& credentials,
+                                       std::vector<std::string> seed_addresses);
   void StartWorker();
   absl::Status RunWorker(Worker& worker);
   void DistributeCredentials();
@@ -58,6 +60,7 @@ class GatewayThreads {
   const std::shared_ptr<resp::ServerGroup> group_;
   const std::shared_ptr<void> credentials_listener_ =
       credentials_.AddListener([this] { DistributeCredentials(); });
+  const ClientCore* main_client_ = nullptr;
   Timer memory_timer_;
 
   std::mutex mutex_;

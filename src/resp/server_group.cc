@@ -58,45 +58,46 @@ void ServerGroup::BeginShutdown(size_t own_index) {
 
 bool ServerGroup::IsSaturated(double busy_share) { return busy_share > kSaturatedShare; }
 
-std::optional<ServerGroup::Transfer> ServerGroup::ReportLoad(size_t index, double busy_share,
-                                                             bool can_split, Time now) {
+std::optional<ServerGroup::Transfer> ServerGroup::ReportLoad(size_t index, const Load& load,
+                                                             Time now) {
   const std::lock_guard lock(mutex_);
   Slot& slot = slots_[index];
-  slot.busy_share = busy_share;
-  slot.has_reported = true;
-  if (busy_share + slots_[0].busy_share > kMaxMergedShare) slot.busy_time = now;
+  Slot& first = slots_[0];
+  slot.load = load;
+  if (load.busy_share + first.load.busy_share > kMaxMergedShare) slot.busy_time = now;
   if (is_stopping_ || now < slot.settle_time) return std::nullopt;
-  if (can_split && IsSaturated(busy_share)) return FindRelief(index, now);
-  if (index == 0 || now - slot.busy_time < kMergeDelay || now < slots_[0].settle_time) {
+  if (load.can_split && IsSaturated(load.busy_share)) return FindRelief(slot, now);
+  if (index == 0 || now - slot.busy_time < kMergeDelay || now < first.settle_time ||
+      load.cluster_id != first.load.cluster_id) {
     return std::nullopt;
   }
   slot.busy_time = now;
-  slots_[0].settle_time = now + kSettleTime;
   return Transfer{.member_index = 0, .load_share = 1};
 }
 
-std::optional<ServerGroup::Transfer> ServerGroup::FindRelief(size_t index, Time now) {
-  const auto get_share = [now](const Slot& slot) {
-    return now < slot.settle_time ? 1 : slot.busy_share;
+std::optional<ServerGroup::Transfer> ServerGroup::FindRelief(Slot& sender, Time now) {
+  const auto get_share = [&](const Slot& slot) {
+    const bool may_receive =
+        now >= slot.settle_time && slot.load.cluster_id == sender.load.cluster_id;
+    return may_receive ? slot.load.busy_share : 1;
   };
   const auto receiver = std::ranges::min_element(slots_, {}, get_share);
-  if (get_share(*receiver) > kMaxReceiverShare) {
-    // Each saturated member may have one new member on its way.
-    const auto ready_count =
-        static_cast<size_t>(std::ranges::count(slots_, true, &Slot::has_reported));
-    const auto saturated_count =
-        static_cast<size_t>(std::ranges::count_if(slots_, [](const Slot& slot) {
-          return slot.has_reported && IsSaturated(slot.busy_share);
-        }));
-    if (started_count_ < std::min(max_member_count_, ready_count + saturated_count)) {
-      ++started_count_;
-      start_member_();
-    }
-    return std::nullopt;
+  if (get_share(*receiver) <= kMaxReceiverShare) {
+    sender.settle_time = receiver->settle_time = now + kSettleTime;
+    receiver->busy_time = now;
+    return Transfer{static_cast<size_t>(receiver - slots_.begin()),
+                    (1 - receiver->load.busy_share) / 2};
   }
-  slots_[index].settle_time = receiver->settle_time = now + kSettleTime;
-  receiver->busy_time = now;
-  return Transfer{static_cast<size_t>(receiver - slots_.begin()), (1 - receiver->busy_share) / 2};
+  // Each saturated member may have one new member on its way.
+  size_t useful_count = 0;
+  for (const Slot& slot : slots_) {
+    if (slot.load.cluster_id != 0) useful_count += IsSaturated(slot.load.busy_share) ? 2 : 1;
+  }
+  if (started_count_ < std::min(max_member_count_, useful_count)) {
+    ++started_count_;
+    start_member_();
+  }
+  return std::nullopt;
 }
 
 }  // namespace pairkv::resp

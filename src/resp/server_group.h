@@ -36,6 +36,11 @@ class ServerGroup {
   // Runs a callback on one member's thread, in the order of the calls. Any thread may call it.
   using PostFunction = std::function<void(Callback)>;
 
+  struct Load {
+    ClusterId cluster_id = 0;  // The addresses of a late member may lead to another cluster.
+    double busy_share = 1;     // Of the time, in which its loop has worked.
+    bool can_split = false;    // Moving only a part of it is possible.
+  };
   struct Transfer {
     size_t member_index = 0;
     double load_share = 0;  // Of the sender. At 1 its idle connections move too.
@@ -55,10 +60,9 @@ class ServerGroup {
   // Returns the number of members that get `job`.
   size_t PostToOthers(size_t own_index, const std::function<void(Member&)>& job);
 
-  // Each member reports periodically what share of the time its loop has worked. Returns where it
-  // should move connections, if anywhere. A member receives none before its first report.
-  // `can_split`: moving only a part of its load is possible.
-  std::optional<Transfer> ReportLoad(size_t index, double busy_share, bool can_split, Time now);
+  // Each member calls it periodically. Returns where that one should move connections, if anywhere.
+  // A member receives none before its first report.
+  std::optional<Transfer> ReportLoad(size_t index, const Load& load, Time now);
   static bool IsSaturated(double busy_share);
 
   bool is_stopping() const { return is_stopping_; }
@@ -77,13 +81,12 @@ class ServerGroup {
   struct Slot {
     Member* member = nullptr;
     PostFunction post;
-    double busy_share = 1;
-    bool has_reported = false;
+    Load load;           // Its `cluster_id` is 0 until the first report.
     Time busy_time{};    // When it last had too much load to be merged.
     Time settle_time{};  // Until then, its load does not show its latest transfer.
   };
 
-  std::optional<Transfer> FindRelief(size_t index, Time now);
+  std::optional<Transfer> FindRelief(Slot& sender, Time now);
 
   const size_t max_member_count_;
   const std::function<void()> start_member_;

@@ -23,7 +23,8 @@ void SessionBalancer::BalanceSessions() {
         return candidate.command_count > 0 && 4 * candidate.command_count < 3 * total_count;
       });
   const std::optional<ServerGroup::Transfer> transfer = server_.group.ReportLoad(
-      server_.member_index, busy_share, can_split, server_.runtime.GetTime());
+      server_.member_index, {server_.client.GetMap().cluster_id(), busy_share, can_split},
+      server_.runtime.GetTime());
   if (!transfer) return;
   const bool moves_all = transfer->load_share == 1;
   if (moves_all) candidates = ListCandidates(total_count);
