@@ -88,32 +88,6 @@ absl::Status ReplayByBucket(std::vector<PositionedRecord>& records,
   return absl::OkStatus();
 }
 
-// Reads segments in a given order, each while the caller works on the one before it.
-class SegmentReader {
- public:
-  SegmentReader(Disk& disk, std::vector<SegmentName> names)
-      : disk_(disk), names_(std::move(names)) {
-    StartNextRead();
-  }
-
-  absl::StatusOr<FileContent> ReadNextSegment() {
-    absl::StatusOr<FileContent> content = pending_read_();
-    StartNextRead();
-    return content;
-  }
-
- private:
-  void StartNextRead() {
-    if (next_index_ < names_.size())
-      pending_read_ = disk_.StartRead(names_[next_index_++].ToString());
-  }
-
-  Disk& disk_;
-  const std::vector<SegmentName> names_;
-  size_t next_index_ = 0;
-  Disk::PendingRead pending_read_;
-};
-
 class LogRecovery {
  public:
   LogRecovery(Disk& disk, Counters& counters) : disk_(disk), counters_(counters) {}
@@ -163,7 +137,6 @@ class LogRecovery {
     };
     SegmentInventory& files = log_.files;
     LogPosition start_position = 0;  // Of files.retained.
-    SegmentReader reader(disk_, {names_.rbegin(), names_.rend()});
     for (size_t index = names_.size(); index-- > 0;) {
       const SegmentName& name = names_[index];
       if (!files.retained.empty() && start_position <= retained_position_) {
@@ -173,7 +146,7 @@ class LogRecovery {
       if (index + 1 < names_.size() && name.sequence + 1 != names_[index + 1].sequence) {
         return fmt::format("segment {} is missing", name.sequence + 1);
       }
-      const absl::StatusOr<FileContent> content = reader.ReadNextSegment();
+      const absl::StatusOr<FileContent> content = disk_.ReadFile(name.ToString());
       if (!content.ok()) return content.status();
       const absl::StatusOr<SegmentScan> scan = ScanSegment(name, *content, find_bases);
       if (!scan.ok()) return scan.status();
@@ -222,11 +195,8 @@ class LogRecovery {
       records.push_back({record, position});
       return records.size() < kMaxSortedRecordCount || replay_records();
     };
-    std::vector<SegmentName> names;
-    for (const Segment& segment : log_.files.retained) names.push_back(segment.name);
-    SegmentReader reader(disk_, std::move(names));
     for (const Segment& segment : log_.files.retained) {
-      const absl::StatusOr<FileContent> content = reader.ReadNextSegment();
+      const absl::StatusOr<FileContent> content = disk_.ReadFile(segment.name.ToString());
       if (!content.ok()) return content.status();
       const absl::StatusOr<SegmentScan> scan = ScanSegment(segment.name, *content, collect);
       if (!scan.ok()) return status.ok() ? scan.status() : status;

@@ -53,13 +53,6 @@ class Disk {
   virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
   virtual absl::StatusOr<FileContent> ReadFile(const std::string& name) = 0;
 
-  // As ReadFile, but may read on another thread until the result is called. The result must not
-  // outlive the disk, and nothing may be written meanwhile.
-  using PendingRead = absl::AnyInvocable<absl::StatusOr<FileContent>()>;
-  virtual PendingRead StartRead(const std::string& name) {
-    return [this, name] { return ReadFile(name); };
-  }
-
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;
   // CreateFile may write its zeros slowly, so as not to delay other writes. The next three methods

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <future>
 #include <map>
 #include <optional>
 
@@ -120,18 +119,6 @@ absl::StatusOr<FileContent> MapFile(FileDescriptor file, size_t byte_count,
   return content;
 }
 
-absl::StatusOr<FileContent> ReadDurableFile(const std::string& path, bool awaits_writers) {
-  FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file.is_open()) return MakeFileError("open", path);
-  while (awaits_writers && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
-  }
-  struct stat attributes {};
-  if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
-    return MakeFileError("sync", path);
-  }
-  return MapFile(std::move(file), static_cast<size_t>(attributes.st_size), path);
-}
-
 // The loop collects completions at its next system call, so they need not interrupt its core. That
 // also unloads the core that completes the writes of all processes. Linux 5.19 added the flags.
 bool InitializeRing(io_uring& ring) {
@@ -181,14 +168,17 @@ class FileDisk final : public Disk {
   }
 
   absl::StatusOr<FileContent> ReadFile(const std::string& name) override {
-    return StartRead(name)();
-  }
-
-  PendingRead StartRead(const std::string& name) override {
+    const std::string path = GetPath(name);
+    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file.is_open()) return MakeFileError("open", path);
     open_files_.erase(name);
-    auto content = std::async(std::launch::async, ReadDurableFile, GetPath(name),
-                              /*awaits_writers=*/ring_writes_.empty());
-    return [content = std::move(content)]() mutable { return content.get(); };
+    while (ring_writes_.empty() && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
+    }
+    struct stat attributes {};
+    if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
+      return MakeFileError("sync", path);
+    }
+    return MapFile(std::move(file), static_cast<size_t>(attributes.st_size), path);
   }
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
