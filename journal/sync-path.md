@@ -87,5 +87,8 @@ segment bucket by bucket gives 12.4, 9.7 and 11.7 s. The goal of 1 s for each GB
 | Clearing and mapping the page cache, twice | 2-3 |
 | Waiting for the disk. At 2.7 GB/s the two passes alone take 2.2 s | 1.5-2 |
 
-The first pass finds each bucket's last image and any damage. An index of images in each segment, and a reader with `O_DIRECT` on a second thread, would
-remove most of the last two rows. Only a shorter log would shrink the first.
+Reading the next segment on a thread was built and reverted ("Read the next segment on a thread during recovery"). With 1.5 GB of log it took 6.2, 5.6 and 5.0 s
+instead of 8.2, 5.7 and 7.9 on one core, and 4.7, 5.4 and 5.0 s instead of 5.2, 5.5 and 5.8 on two. That is near the noise, and maps twice as much within a memory limit.
+
+The first pass finds each bucket's last image and any damage; an index of the images in each segment would replace part of it. The first row alone
+exceeds the goal, so that needs a shorter log, or a replay on several cores.
