@@ -79,6 +79,12 @@ with scripted trades. One run each:
 
 New scripts kept the debt above the limit at which all were refused. No node was evicted in either version. A gateway's syntax check has the same throttle.
 
+## One call with 7,000 long arguments
+
+An independent test stopped a node for 2 s with `math.max(unpack(t))`, where each element was the same numeric string of 1 MB. The gateway's resend then stopped the other holder too.
+The limits assumed that a library call is linear in one string, but a variadic one converts each argument. Wrapping those functions would need a complete list of them.
+So the linked copy of Lua now calls metered versions of `strtod`, `strtoul` and `strcoll`, as that of cjson does for its allocations. The last one covers a comparison of strings of zero bytes, which calls it for each byte.
+
 ## Known vulnerabilities
 
 | CVE | Here |

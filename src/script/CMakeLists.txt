@@ -14,13 +14,23 @@ add_custom_command(OUTPUT ${metered_cjson_library}
   COMMAND ${CMAKE_AR} ds ${metered_cjson_library} fpconv.o
   DEPENDS ${lua_cjson_library}
   VERBATIM)
-add_custom_target(metered_cjson DEPENDS ${metered_cjson_library})
+
+# One call of Lua can parse or compare thousands of long strings. This copy charges for each, in
+# standard_libraries.cc.
+set(metered_lua_library ${CMAKE_CURRENT_BINARY_DIR}/liblua5.1-metered.a)
+set(redirected_symbols strtod strtoul strcoll)
+list(TRANSFORM redirected_symbols REPLACE ".+" "--redefine-sym=\\0=pairkv_lua_\\0")
+add_custom_command(OUTPUT ${metered_lua_library}
+  COMMAND ${CMAKE_OBJCOPY} ${redirected_symbols} ${lua_library} ${metered_lua_library}
+  DEPENDS ${lua_library}
+  VERBATIM)
+add_custom_target(metered_libraries DEPENDS ${metered_cjson_library} ${metered_lua_library})
 
 pairkv_add_module(script pairkv_commands pairkv_store)
-add_dependencies(pairkv_script metered_cjson)
+add_dependencies(pairkv_script metered_libraries)
 target_include_directories(pairkv_script SYSTEM PRIVATE ${lua_include_directory})
 target_link_libraries(pairkv_script PRIVATE
-  ${metered_cjson_library} ${lua_bitop_library} ${lua_library})
+  ${metered_cjson_library} ${lua_bitop_library} ${metered_lua_library})
 
 # The programs contain these libraries, so a package needs their licenses.
 foreach(package liblua5.1-0-dev lua-bitop-dev lua-cjson-dev)

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <cstdlib>
+#include <cstring>
 
 #include "script/libraries.h"
 #include "script/lua_values.h"
@@ -16,6 +18,8 @@ extern "C" {
 
 namespace pairkv::script {
 namespace {
+
+constexpr size_t kParsedBytesPerStep = 8;
 
 constinit thread_local std::array<uint16_t, 3> random_state{};
 
@@ -174,6 +178,27 @@ int SetRandomSeed(lua_State* state) {
 }
 
 }  // namespace
+
+// Lua calls these three in place of the C library's functions; see CMakeLists.txt.
+extern "C" {
+
+double pairkv_lua_strtod(const char* text, char** end) {
+  ChargeSteps(std::strlen(text) / kParsedBytesPerStep);
+  return std::strtod(text, end);
+}
+
+uint64_t pairkv_lua_strtoul(const char* text, char** end, int base) {
+  ChargeSteps(std::strlen(text) / kParsedBytesPerStep);
+  return std::strtoull(text, end, base);
+}
+
+// A comparison calls it once for each zero byte of the common prefix.
+int pairkv_lua_strcoll(const char* left, const char* right) {
+  ChargeBytes(std::strlen(left));
+  return std::strcoll(left, right);
+}
+
+}  // extern "C"
 
 void OpenStandardLibraries(lua_State* state) {
   for (const lua_CFunction open :

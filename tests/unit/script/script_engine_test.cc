@@ -127,6 +127,21 @@ TEST_F(ScriptEngineTest, ScriptReachesNeitherFilesNorBytecode) {
   EXPECT_THAT(Run("\x1bLua"), HasSubstr("attempt to load a binary chunk"));
 }
 
+// Each of these is a single call or instruction of Lua, which no hook interrupts.
+TEST_F(ScriptEngineTest, ConversionsAndComparisonsOfLongStringsAreCharged) {
+  const std::string prelude =
+      "local s = ('0'):rep(500000) .. '1' local t = {} for i = 1, 7000 do t[i] = s end ";
+  for (const char* call :
+       {"math.max(unpack(t))", "bit.bor(unpack(t))", "string.char(unpack(t))",
+        "string.format(('%d'):rep(7000), unpack(t))", "struct.pack(('b'):rep(7000), unpack(t))",
+        "('\\0'):rep(500000) < ('\\0'):rep(500001)"}) {
+    const std::string reply = Run(prelude + "return " + call);
+    EXPECT_NE(reply.find("exceeded the limit of 400000 steps"), std::string::npos) << call;
+  }
+  EXPECT_EQ(Run(prelude + "return {math.max(s, '0x10'), tonumber(s, 2), 'a\\0b' < 'a\\0c'}"),
+            "*3 :16 :1 :1");
+}
+
 // Without its limit, each of these would run for hours, exhaust the memory or crash.
 TEST_F(ScriptEngineTest, NoLimitCanBeCaughtOrAvoided) {
   const std::string prelude =
