@@ -140,6 +140,7 @@ void BufferedConnection::RequestFlush() {
   if (std::exchange(is_flush_queued_, true)) return;
   FlushQueue& queue = context_.flush_queue;
   queue.connections_.push_back(this);
+  PrefetchForFlush();
   if (queue.on_queued_) queue.on_queued_();
 }
 

@@ -73,6 +73,8 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   virtual void SetInputBlocked(bool blocked) = 0;
   // For a layer over another connection: calls ConsumeOutput(0) once that one has drained.
   virtual void AwaitTransportDrain() {}
+  // Starts to load what Flush reads outside of this object.
+  virtual void PrefetchForFlush() const {}
   // Whether Flush must be called although output() is empty.
   virtual bool HasTransportOutput() const { return false; }
 

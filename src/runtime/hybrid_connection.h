@@ -47,6 +47,7 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
   void SendFinalOutput();
 
   bool HasTransportOutput() const final;
+  void PrefetchForFlush() const final { PrefetchObject(path_.get()); }
   void Flush() override;
 
  private:
