@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <concepts>
 #include <cstddef>
+#include <cstdint>
 #include <cstring>
 #include <memory>
 #include <string_view>
@@ -73,6 +75,14 @@ class ByteBuffer {
   void AppendObject(const T& object) {
     static_assert(std::is_trivially_copyable_v<T>);
     Append({reinterpret_cast<const char*>(&object), sizeof(T)});
+  }
+
+  // As AppendObject for each. A copy of their struct would read narrower stores that were just made,
+  // and so wait for every earlier store that has missed the cache.
+  void AppendWords(std::same_as<uint64_t> auto... words) {
+    char* next = Reserve(sizeof...(words) * sizeof(uint64_t));
+    ((std::memcpy(next, &words, sizeof(words)), next += sizeof(words)), ...);
+    end_ = next;
   }
 
   // Removes `byte_count` bytes from the front.

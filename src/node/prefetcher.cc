@@ -17,6 +17,10 @@ namespace {
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
 
+void PrefetchRange(const void* begin, const void* end) {
+  PrefetchBytes(begin, static_cast<size_t>(static_cast<const char*>(end) - static_cast<const char*>(begin)));
+}
+
 // Most buckets have at most one node in each tree, and only the first is known without a miss.
 void PrefetchFirstNode(const auto& tree) {
   constexpr size_t kLinkBytes = 4 * sizeof(void*);
@@ -38,7 +42,7 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
       break;
     case MessageType::kPrepare:
       if (Prepare prepare; decoder.Read(prepare))
-        AddOperations(prepare.bucket, prepare.operations, /*is_one_bucket=*/true);
+        AddOperations(prepare.bucket, prepare.operations, /*is_prepare=*/true);
       break;
     case MessageType::kVote:
       if (AttemptId attempt; decoder.Read(attempt)) AddVote(attempt);
@@ -58,13 +62,15 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
 void Prefetcher::Finish() {
   if (bucket_lookups_.empty()) return;
   PrefetchBuckets();
-  PrefetchHomeOperations();
+  PrefetchAttempts();
 
   PrefetchBucketParts();
+  PrefetchTransactions();
   PrefetchSlots();
 
   PrefetchRecords();
-  // A prepared write names its keys two steps later than a frame does.
+  // These two name their keys two steps later than a frame does.
+  PrefetchHomeOperations();
   PrefetchPreparedEntries();
 
   PrefetchValues();
@@ -103,7 +109,7 @@ void Prefetcher::AddPreparedWrite(BucketId bucket, const AttemptId& attempt) {
   prepared_lookups_.push_back({bucket, attempt});
 }
 
-void Prefetcher::AddOperations(BucketId bucket, std::string_view operations, bool is_one_bucket) {
+void Prefetcher::AddOperations(BucketId bucket, std::string_view operations, bool is_prepare) {
   Decoder decoder(operations);
   size_t count = 0;
   decoder.Read(count);
@@ -114,10 +120,10 @@ void Prefetcher::AddOperations(BucketId bucket, std::string_view operations, boo
   OperationView operation;
   for (size_t index = 0; index < std::min(count, kMaxItemCount) && decoder.Read(operation);
        ++index) {
-    if (IsWrite(operation.code)) parts |= kResultLog;
+    if (IsWrite(operation.code)) parts |= kResultLog | (is_prepare ? kPreparedWrites : kLocks);
     if (std::exchange(previous_key, operation.key) == operation.key) continue;
     const BucketId key_bucket =
-        count == 1 || is_one_bucket ? bucket : ComputeBucket(operation.key, map_.bucket_count());
+        count == 1 || is_prepare ? bucket : ComputeBucket(operation.key, map_.bucket_count());
     if (key_bucket == bucket) {
       transactions_.write_rate_tracker().Prefetch(operation.key);
       AddKey(bucket, operation.key);
@@ -136,16 +142,14 @@ void Prefetcher::AddBatchedReads(std::string_view items) {
   BatchedReadItem item;
   for (size_t index = 0; index < kMaxItemCount && !decoder.empty() && decoder.Read(item); ++index) {
     item.operations.empty() ? AddBucket(item.bucket, kOnlyEpochs)
-                            : AddOperations(item.bucket, item.operations, /*is_one_bucket=*/true);
+                            : AddOperations(item.bucket, item.operations, /*is_prepare=*/false);
   }
 }
 
 void Prefetcher::AddVote(const AttemptId& id) {
-  if (const Attempt* attempt = transactions_.coordinator().FindAttempt(id)) {
-    PrefetchObject(attempt->transaction.get());
-    AddBucket(id.home, kLocks | kResultLog);
-    voting_transactions_.push_back(attempt->transaction.get());
-  }
+  transactions_.coordinator().PrefetchRound(id.sequence);
+  voted_rounds_.push_back(id.sequence);
+  AddBucket(id.home, kLocks | kOutcomes | kResultLog);
 }
 
 void Prefetcher::AddBatchItems(std::string_view items) {
@@ -191,14 +195,37 @@ void Prefetcher::AddKey(BucketId bucket, std::string_view key) {
 
 void Prefetcher::PrefetchBuckets() const {
   for (const BucketLookup& lookup : bucket_lookups_) {
-    if (const Bucket* bucket = buckets_.Find(lookup.bucket)) {
-      lookup.parts == kOnlyEpochs ? PrefetchObject(&bucket->backup_epoch) : PrefetchObject(bucket);
+    const Bucket* bucket = buckets_.Find(lookup.bucket);
+    if (bucket == nullptr) continue;
+    const BucketState& state = bucket->state;
+    // The processor drops prefetches while too many are pending, so each line counts.
+    if (lookup.parts > kLocks) {
+      PrefetchRange(bucket, state.GetHotEnd());
+    } else {
+      PrefetchObject(&bucket->backup_epoch);
+      lookup.parts == kLocks ? PrefetchRange(state.GetReadBegin(), state.GetHotEnd())
+                             : PrefetchObject(&state.position());
     }
   }
 }
 
+void Prefetcher::PrefetchAttempts() {
+  for (const uint64_t sequence : voted_rounds_) {
+    if (const Attempt* attempt = transactions_.coordinator().PeekAttempt(sequence)) {
+      PrefetchObject(attempt);
+      voted_attempts_.push_back(attempt);
+    }
+  }
+  voted_rounds_.clear();
+}
+
+void Prefetcher::PrefetchTransactions() const {
+  for (const Attempt* attempt : voted_attempts_) PrefetchObject(attempt->transaction.get());
+}
+
 void Prefetcher::PrefetchHomeOperations() {
-  for (const SplitTransaction* transaction : voting_transactions_) {
+  for (const Attempt* attempt : voted_attempts_) {
+    const SplitTransaction* transaction = attempt->transaction.get();
     const SplitTransaction::Part& home = transaction->home_part();
     for (uint32_t index = 0; index < std::min<size_t>(home.size(), kMaxItemCount); ++index) {
       const OperationView& operation =
@@ -208,7 +235,7 @@ void Prefetcher::PrefetchHomeOperations() {
       AddKey(home.bucket, operation.key);
     }
   }
-  voting_transactions_.clear();
+  voted_attempts_.clear();
 }
 
 void Prefetcher::PrefetchBucketParts() {

@@ -28,8 +28,8 @@ class Prefetcher final : public FramePreviewer {
  private:
   // What a frame reads outside of the Bucket object.
   enum BucketPart : unsigned {
-    kOnlyEpochs = 0,  // Nothing, and of the object only its first cache line.
-    kLocks = 1,
+    kOnlyEpochs = 0,  // Nothing, and of the object only its epochs and its position.
+    kLocks = 1,       // Without another bit, the frame is a read.
     kPreparedWrites = 2,
     kOutcomes = 4,
     kResultLog = 8,
@@ -54,7 +54,7 @@ class Prefetcher final : public FramePreviewer {
   void AddDecision(const Decision& decision);
   void AddDecisionAck(const DecisionAck& ack);
   void AddPreparedWrite(BucketId bucket, const AttemptId& attempt);
-  void AddOperations(BucketId bucket, std::string_view operations, bool is_one_bucket);
+  void AddOperations(BucketId bucket, std::string_view operations, bool is_prepare);
   void AddBatchedReads(std::string_view items);
   void AddVote(const AttemptId& id);
   void AddBatchItems(std::string_view items);
@@ -64,8 +64,10 @@ class Prefetcher final : public FramePreviewer {
 
   // The later steps, in order.
   void PrefetchBuckets() const;
-  void PrefetchHomeOperations();
+  void PrefetchAttempts();
   void PrefetchBucketParts();
+  void PrefetchTransactions() const;
+  void PrefetchHomeOperations();
   void PrefetchPreparedEntries();
   void PrefetchSlots();
   void PrefetchRecords();
@@ -77,7 +79,8 @@ class Prefetcher final : public FramePreviewer {
   std::vector<BucketLookup> bucket_lookups_;
   std::vector<KeyLookup> key_lookups_;
   std::vector<const Record*> records_;
-  std::vector<const SplitTransaction*> voting_transactions_;
+  std::vector<uint64_t> voted_rounds_;  // By AttemptId::sequence.
+  std::vector<const Attempt*> voted_attempts_;
   std::vector<AttemptLookup> prepared_lookups_;
 };
 

@@ -47,11 +47,11 @@ struct alignas(kCacheLineBytes) Bucket {
   std::unique_ptr<LogSuffix> suffix;
   size_t max_suffix_bytes = 0;
   WindowCursor cursor;
+  BucketState state;  // The Prefetcher loads no later member.
   // Of the last entries, oldest first, while `cursor` has no window.
   std::vector<absl::Cord> undo_records;
   // As of the end of the last epoch. Without a partner, it is only the start of `suffix`.
   std::optional<StablePoint> stable_point;
-  BucketState state;
 
   const CopyPosition& position() const { return is_log_only ? suffix->end() : state.position(); }
   // Returns the entries after `start`, if the copy has them.

@@ -24,8 +24,9 @@ EntryWindow::Offset EntryWindow::AddRecord(Offset previous_offset, const BatchIt
     block.undo_prefixes_[offset] = std::move(undo_prefix);
   }
   AddItem(item);  // Its last field is the entry.
-  block.records_.AppendObject(
-      Header{previous_offset, block.items_.size(), item.bytes.size(), undo_suffix.size()});
+  static_assert(sizeof(Header) == 4 * sizeof(uint64_t));
+  block.records_.AppendWords(previous_offset, block.items_.size(), item.bytes.size(),
+                             undo_suffix.size());
   block.records_.Append(undo_suffix);
   block.items_.PrefetchNextAppend();
   block.records_.PrefetchNextAppend();

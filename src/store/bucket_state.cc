@@ -335,7 +335,7 @@ const PreparedWrite* BucketState::AddPreparedWrite(std::string_view fields, LogI
   if (!is_new) return nullptr;
   PreparedWrite& prepared = iterator->second;
   prepared.index = index;
-  prepared.encoded_entry = std::string(fields);
+  prepared.encoded_entry.assign(fields);
   bool has_conflict = false;
   const auto lock_written_key = [&](const Mutation& mutation, UploadId /*id*/) {
     has_conflict |= !AddLock(prepared, mutation.key, LockMode::kExclusive);

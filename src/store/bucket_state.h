@@ -146,6 +146,10 @@ class BucketState {
     return table_.memory_byte_count() + pending_bytes_ + results_.byte_count();
   }
 
+  // Most entries touch this object up to the second address, and a read only from the first.
+  const void* GetReadBegin() const { return &position_; }
+  const void* GetHotEnd() const { return table_.GetHotEnd(); }
+
   // Returns false if the bucket should accept no further results of other buckets until some
   // transactions have ended.
   bool HasRoomForResults() const {
@@ -226,18 +230,19 @@ class BucketState {
   void EncodeMetadata(Encoder& encoder) const;
   const ResultLog& GetImageResults() const;
 
-  CopyPosition position_;
+  // The order is that of GetReadBegin and GetHotEnd.
   UndoWriter undo_;  // Has an output only during Apply.
-  Locks locks_;
-  size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
   mutable EncoderList encoders_;
   mutable std::unique_ptr<TableDigest> table_digest_;  // From AdvanceDigest to ComputeDigest.
   std::unique_ptr<KeyObserver> key_observer_;
   UploadSet uploads_;
-  KeyTable table_;
   ResultLog results_;
-  PreparedWrites prepared_writes_;
   Outcomes outcomes_;
+  CopyPosition position_;
+  Locks locks_;
+  PreparedWrites prepared_writes_;
+  size_t pending_bytes_ = 0;  // Of prepared writes and outcomes.
+  KeyTable table_;
 };
 
 }  // namespace pairkv

@@ -61,6 +61,9 @@ class KeyTable {
     return !expiries_.empty() && expiries_.begin()->first <= now_ms;
   }
 
+  // Returns the end of the members that most requests read.
+  const void* GetHotEnd() const { return &token_expiries_; }
+
   // `version` and `results` are those of the whole transaction that has `mutation`.
   void Apply(const Mutation& mutation, LogIndex version, std::string_view results);
 
@@ -80,8 +83,6 @@ class KeyTable {
 
   RecordSet records_;
   Expiries expiries_;
-  Expiries token_expiries_;
-  mutable WatchedKeys watched_keys_;
   LogIndex min_version_ = 0;
   uint64_t version_offset_ = 0;
   LogIndex last_delete_version_ = 0;
@@ -90,6 +91,9 @@ class KeyTable {
   size_t memory_byte_count_ = 0;
   size_t field_count_ = 0;
   size_t token_count_ = 0;
+  // Most requests read none of the later members.
+  Expiries token_expiries_;
+  mutable WatchedKeys watched_keys_;
 };
 
 }  // namespace pairkv

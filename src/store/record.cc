@@ -75,9 +75,9 @@ void Record::SetBytes(char* bytes) const {
 }
 
 void Record::Free() {
-  const Contents contents = ReadContents();
-  delete contents.view.hash;
-  std::allocator<char>().deallocate(GetBytes(), GetBlockBytes(contents.byte_count));
+  size_t byte_count = 0;
+  delete ReadView(byte_count).hash;
+  std::allocator<char>().deallocate(GetBytes(), GetBlockBytes(byte_count));
 }
 
 char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
@@ -95,10 +95,11 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
 
 void Record::Assign(const RecordView& view, std::string_view suffix) const {
   const std::string_view key = GetKey();
-  const Contents previous = ReadContents();
+  size_t previous_bytes = 0;
+  const HashValue* const previous_hash = ReadView(previous_bytes).hash;
   char* bytes = GetBytes();
-  const size_t block_bytes = GetBlockBytes(previous.byte_count);
-  if (view.hash == nullptr && previous.view.hash == nullptr) {
+  const size_t block_bytes = GetBlockBytes(previous_bytes);
+  if (view.hash == nullptr && previous_hash == nullptr) {
     const Header header(view, view.value.size() + suffix.size());
     const auto header_offset = static_cast<size_t>(key.data() + key.size() - bytes);
     const size_t value_offset = header_offset + header.view().size();
@@ -115,7 +116,7 @@ void Record::Assign(const RecordView& view, std::string_view suffix) const {
     }
   }
   SetBytes(Build(key, view, suffix));
-  if (previous.view.hash != view.hash) delete previous.view.hash;
+  if (previous_hash != view.hash) delete previous_hash;
   std::allocator<char>().deallocate(bytes, block_bytes);
 }
 

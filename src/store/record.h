@@ -73,11 +73,16 @@ class Record {
     const size_t key_bytes = ReadVarint(next);
     return {next, key_bytes};
   }
-  RecordView GetView() const { return ReadContents().view; }
+  RecordView GetView() const {
+    size_t byte_count = 0;
+    return ReadView(byte_count);
+  }
   // These two start to load the record into the cache. The second reads what the first has loaded.
   void Prefetch() const { PrefetchObject(reinterpret_cast<const StartBytes*>(GetBytes())); }
   void PrefetchRemainder() const {
-    const size_t byte_count = std::min(ReadContents().byte_count, kMaxPrefetchBytes);
+    size_t byte_count = 0;
+    ReadView(byte_count);
+    byte_count = std::min(byte_count, kMaxPrefetchBytes);
     if (byte_count > sizeof(StartBytes)) {
       PrefetchBytes(GetBytes() + sizeof(StartBytes), byte_count - sizeof(StartBytes));
     }
@@ -90,10 +95,6 @@ class Record {
 
  private:
   class Header;
-  struct Contents {
-    RecordView view;
-    size_t byte_count = 0;  // Of the whole record, whose allocation is the next size class.
-  };
 
   using StartBytes = std::array<char, 2 * kCacheLineBytes>;
 
@@ -111,23 +112,21 @@ class Record {
   }
   void SetBytes(char* bytes) const;
   void Free();
+  // Sets `byte_count` to the size of the whole record, whose allocation is the next size class.
   // Inlined, so that each caller computes only the fields that it uses.
-  [[gnu::always_inline]] Contents ReadContents() const {
+  [[gnu::always_inline]] RecordView ReadView(size_t& byte_count) const {
     const std::string_view key = GetKey();
     const char* next = key.data() + key.size();
     const auto flags = static_cast<uint8_t>(*next++);
-    Contents contents{
-        {(flags & kIsHash) != 0 ? ValueType::kHash : ValueType::kString, ReadVarint(next)}};
-    RecordView& view = contents.view;
-    if ((flags & kHasExpiry) != 0) view.expiry_ms = ReadVarint(next);
+    const LogIndex version = ReadVarint(next);
+    const uint64_t expiry_ms = (flags & kHasExpiry) != 0 ? ReadVarint(next) : 0;
     const size_t payload_bytes = ReadVarint(next);
-    if ((flags & kIsPointer) != 0) {
-      std::memcpy(&view.hash, next, sizeof(void*));
-    } else {
-      view.value = {next, payload_bytes};
-    }
-    contents.byte_count = static_cast<size_t>(next - GetBytes()) + payload_bytes;
-    return contents;
+    byte_count = static_cast<size_t>(next - GetBytes()) + payload_bytes;
+    const ValueType type = (flags & kIsHash) != 0 ? ValueType::kHash : ValueType::kString;
+    if ((flags & kIsPointer) == 0) return {type, version, expiry_ms, {next, payload_bytes}};
+    HashValue* hash = nullptr;
+    std::memcpy(&hash, next, sizeof(void*));
+    return {type, version, expiry_ms, {}, hash};
   }
   static uint64_t ReadVarint(const char*& next) {
     uint64_t value = static_cast<uint8_t>(*next++);

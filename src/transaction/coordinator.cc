@@ -179,7 +179,9 @@ void Coordinator::RunAttempt(Attempt& attempt) {
   }
   if (attempt.state() == kEnded) {
     account_.RemoveBytes(attempt.transaction->byte_count() + kAttemptOverheadBytes);
-    const auto token = transactions_by_token_.find(attempt.transaction->operations()[0].key);
+    const std::string_view first_key = attempt.transaction->operations()[0].key;
+    const auto token = IsTokenKey(first_key) ? transactions_by_token_.find(first_key)
+                                             : transactions_by_token_.end();
     if (token != transactions_by_token_.end() && token->second == attempt.transaction.get()) {
       transactions_by_token_.erase(token);
     }

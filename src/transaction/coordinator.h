@@ -35,6 +35,12 @@ class Coordinator {
 
   // Returns the attempt whose VoteRound has `id`, or null.
   Attempt* FindAttempt(const AttemptId& id) const;
+  // These two serve a prefetch. The second reads what the first has requested, and no attempt.
+  void PrefetchRound(uint64_t sequence) const { attempts_by_round_.prefetch(sequence); }
+  const Attempt* PeekAttempt(uint64_t sequence) const {
+    const auto attempt = attempts_by_round_.find(sequence);
+    return attempt != attempts_by_round_.end() ? attempt->second : nullptr;
+  }
   // Returns true if the request may still append a decision, or its commit may not be reported yet.
   bool IsRunning(const Bucket& home, uint64_t client_id, uint64_t request_id) const;
 
