@@ -77,8 +77,8 @@ class ByteBuffer {
     Append({reinterpret_cast<const char*>(&object), sizeof(T)});
   }
 
-  // As AppendObject for each. A copy of their struct would read narrower stores that were just made,
-  // and so wait for every earlier store that has missed the cache.
+  // As AppendObject for each. A copy of their struct would read narrower stores that were just
+  // made, and so wait for every earlier store that has missed the cache.
   void AppendWords(std::same_as<uint64_t> auto... words) {
     char* next = Reserve(sizeof...(words) * sizeof(uint64_t));
     ((std::memcpy(next, &words, sizeof(words)), next += sizeof(words)), ...);

@@ -46,13 +46,6 @@ bool ClientSessions::Session::IsBacklogged() {
   return true;
 }
 
-void ClientSessions::Session::PrefetchChannel() const {
-  // The fields for sending are at the start of a Channel, and throughout a connection.
-  constexpr size_t kConnectionBytes = 7 * kCacheLineBytes;
-  PrefetchBytes(channel_.get(), kCacheLineBytes);
-  PrefetchBytes(connection_, kConnectionBytes);
-}
-
 void ClientSessions::Session::OnDrained(Channel& channel) {
   awaits_drain_ = false;
   channel.connection().SetReadingPaused(is_input_paused_);
@@ -113,7 +106,6 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
 }
 
 void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& /*reason*/) {
-  owner_.SendQueuedReplies();
   owner_.Close(id_);
 }
 
@@ -131,7 +123,6 @@ void ClientSessions::Session::OnRequest(const Request& request) {
   if (!deadlines_.empty()) [[unlikely]] {
     if (const auto deadline = deadlines_.extract(request.id)) caller.deadline = deadline.mapped();
   }
-  owner_.last_sender_ = this;
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
@@ -218,9 +209,9 @@ void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
 
 void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                              const ReadPoint& read_point) {
-  const bool is_large = body.size() > kSmallMessageBytes;
-  if (is_large) [[unlikely]] {
-    if (!IsConnected(caller)) return;
+  const auto iterator = sessions_.find(caller.session_id);
+  if (iterator == sessions_.end()) return;
+  if (body.size() > kSmallMessageBytes) [[unlikely]] {
     // Only a page of keys that all have the same hash can be this large.
     if (body.size() > kMaxFrameBytes / 2) {
       return Respond(caller, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge}, {}, {});
@@ -228,36 +219,10 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
     buffers_.MakeRoomForReply(caller.session_id, body.size());
   }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
-  const Reply reply{caller.request_id, verdict.code, verdict.error,
+  iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
                                     verdict.failed_index, read_point.settled_distance,
                                     read_point.read_stamp, context_.map.version(),
-                                    context_.GetNodeTimeMs(), body};
-  if (is_large || (last_sender_ != nullptr && last_sender_->id() == caller.session_id)) {
-    return FindSession(caller.session_id)->SendReply(reply);
-  }
-  sessions_.prefetch(caller.session_id);
-  replies_.AddReply(caller.session_id, reply);
-  replies_.is_full() ? SendQueuedReplies() : reply_timer_.Defer();
-}
-
-ClientSessions::Session* ClientSessions::FindSession(uint64_t session_id) const {
-  if (last_sender_ != nullptr && last_sender_->id() == session_id) return last_sender_;
-  const auto iterator = sessions_.find(session_id);
-  return iterator != sessions_.end() ? iterator->second.get() : nullptr;
-}
-
-// Each loop reads what the previous one has requested.
-void ClientSessions::SendQueuedReplies() {
-  absl::InlinedVector<std::pair<Session*, const Reply*>, ReplyQueue::kMaxItemCount> sends;
-  for (const auto& [session_id, reply] : replies_.ListReplies()) {
-    if (Session* session = FindSession(session_id)) {
-      PrefetchObject(session);
-      sends.emplace_back(session, &reply);
-    }
-  }
-  for (const auto& [session, reply] : sends) session->PrefetchChannel();
-  for (const auto& [session, reply] : sends) session->SendReply(*reply);
-  replies_.Clear();
+                                    context_.GetNodeTimeMs(), body});
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.
@@ -267,8 +232,8 @@ void ClientSessions::Fence(const AttemptId& attempt) {
 }
 
 bool ClientSessions::MayPrepare(const Caller& caller, const AttemptId& attempt) const {
-  const Session* session = FindSession(caller.session_id);
-  return session != nullptr && attempt.sequence > session->fenced_sequence();
+  const auto iterator = sessions_.find(caller.session_id);
+  return iterator != sessions_.end() && attempt.sequence > iterator->second->fenced_sequence();
 }
 
 void ClientSessions::BeginShutdown(Callback on_idle) {
@@ -302,7 +267,6 @@ void ClientSessions::ContinueShutdown() {
 
 void ClientSessions::Close(uint64_t session_id) {
   buffers_.RemoveSession(session_id);
-  last_sender_ = nullptr;
   const auto session = sessions_.extract(session_id);
   session_by_client_.erase(session.mapped()->channel().remote().client_id);
   map_publisher_.CancelRequest(session_id);

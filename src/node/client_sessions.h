@@ -8,7 +8,6 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
-#include "node/reply_queue.h"
 #include "node/session_buffers.h"
 #include "policy/admission_controller.h"
 #include "protocol/request_deadline.h"
@@ -42,7 +41,7 @@ class ClientSessions final : public Responder,
   size_t GetUnsentReplyBytes() const override { return buffers_.output_bytes(); }
   void RecordMemoryShortage() override { buffers_.RecordShortage(); }
   bool IsConnected(const Caller& caller) const override {
-    return FindSession(caller.session_id) != nullptr;
+    return sessions_.contains(caller.session_id);
   }
   void Fence(const AttemptId& attempt) override;
   bool MayPrepare(const Caller& caller, const AttemptId& attempt) const override;
@@ -52,10 +51,7 @@ class ClientSessions final : public Responder,
    public:
     Session(ClientSessions& owner, uint64_t id, std::unique_ptr<Channel> channel);
 
-    uint64_t id() const { return id_; }
     Channel& channel() { return *channel_; }
-    // Starts to load what SendReply reads through this object.
-    void PrefetchChannel() const;
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
     void SetInputPaused(bool is_paused);
@@ -94,7 +90,6 @@ class ClientSessions final : public Responder,
     absl::flat_hash_map<uint64_t, Time>
         deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
-    const Connection* connection_ = &channel_->connection();
     bool has_partial_input_ = false;
     bool is_input_paused_ = false;  // By the SessionBuffers.
     bool awaits_drain_ = false;
@@ -110,9 +105,6 @@ class ClientSessions final : public Responder,
   std::vector<AdmissionController::ClientLoad> ListClientLoads() const override;
   void BroadcastCredit() override;
   void ContinueShutdown();
-  // Returns null if the session has closed.
-  Session* FindSession(uint64_t session_id) const;
-  void SendQueuedReplies();
 
   NodeContext& context_;
   Handler& handler_;
@@ -121,9 +113,6 @@ class ClientSessions final : public Responder,
   AdmissionController admission_{context_.tuning.admission, *this};
   SessionBuffers buffers_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
-  Session* last_sender_ = nullptr;  // Of a request. It is in the cache, unlike most other sessions.
-  ReplyQueue replies_;
-  Timer reply_timer_{context_.runtime, [this] { SendQueuedReplies(); }};
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");
   uint64_t& overload_request_count_ = context_.runtime.counters().Get("requests_in_overload");

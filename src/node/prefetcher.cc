@@ -18,7 +18,8 @@ constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
 
 void PrefetchRange(const void* begin, const void* end) {
-  PrefetchBytes(begin, static_cast<size_t>(static_cast<const char*>(end) - static_cast<const char*>(begin)));
+  PrefetchBytes(
+      begin, static_cast<size_t>(static_cast<const char*>(end) - static_cast<const char*>(begin)));
 }
 
 // Most buckets have at most one node in each tree, and only the first is known without a miss.
