@@ -8,22 +8,8 @@
 
 namespace pairkv {
 namespace {
-
 constexpr uint32_t kMaxConflictsInLowerQueue = 2;
 constexpr uint32_t kMaxTokenHomeConflictCount = 8;
-// Contenders in more buckets abort each other so often that they need one queue at any price.
-constexpr size_t kMaxNarrowBucketCount = 4;
-
-bool IsWide(std::span<const BucketId> buckets) {
-  absl::InlinedVector<BucketId, kMaxNarrowBucketCount> distinct;
-  for (const BucketId bucket : buckets) {
-    if (std::ranges::find(distinct, bucket) != distinct.end()) continue;
-    if (distinct.size() == kMaxNarrowBucketCount) return true;
-    distinct.push_back(bucket);
-  }
-  return false;
-}
-
 }  // namespace
 
 void CoordinatedCommit::SetTransaction(std::span<const Operation> operations,
@@ -158,10 +144,6 @@ bool CoordinatedCommit::TryFollowOwner(const ConflictBody& owner, BucketId confl
                       (*queue_home_ < owner_home && conflict_count_ < kMaxConflictsInLowerQueue));
   if (!is_two_phase_ || !expects_conflicts || stays || !MayQueueAt(owner_home) ||
       !MayBeHome(owner_home)) {
-    return false;
-  }
-  // A home without its keys makes a trade lock them all, so that the next trade follows it there.
-  if (std::ranges::count(buckets_, owner_home) == 0 && !IsWide(buckets_.subspan(guard_count_))) {
     return false;
   }
   context_.CountEvent("client_queued_retries");
