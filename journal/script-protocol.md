@@ -98,7 +98,9 @@ A script follows a lock's owner into [its queue](overlapping-writes.md) only if 
 | Simulated: 3, 12 and 48 callers that each write 10 of 20 keys; commits in 2 s | 539, 529, 556 | 479, 390, 454 |
 | The main job at 20,000 a second with `--skew 1.2`, one run on a shared machine; the first column is guarded trades | 15% late; 8,806 queued retries | 0.006% late; 904 |
 
-The second row suggests that queues at unrelated homes capture trades of several warm keys, as they once captured the banks.
+From the second row I guessed that queues at unrelated homes capture trades of several warm keys, as they once captured the banks. So I gave every write of up to
+four buckets the rule of scripts (the commit "Queue a narrow write only at a home with one of its keys"). Queued retries fell to a fifth, but three alternating runs had a p99 of
+21, 47 and 14 ms before, and 24, 18 and 32 ms after. The 15% were probably the machine's other load. It was reverted.
 
 ### What stands in the way
 
