@@ -204,7 +204,7 @@ class LinuxEventLoop final : public EventLoop {
   void WaitForEvents(Time start_time, Duration timeout) {
     if (const Duration interval = poll_moderator_.GetInterval(start_time);
         interval > Duration::zero()) {
-      if (timeout > Duration::zero()) WaitForPost(last_wake_time_ + interval - start_time);
+      WaitForPost(std::min(timeout, last_wake_time_ + interval - start_time));
       return poller_->WaitForEvents(Duration::zero());
     }
     if (spin_policy_.IsReviewDue(start_time)) {
