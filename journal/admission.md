@@ -28,10 +28,13 @@ every socket in each iteration, so input that a busy poll finds has waited half 
 A connection in the input backlog keeps the times of its oldest and newest bytes, and interpolates. That needs no kernel
 timestamps, and no further clock reads. A node that sleeps between its polls has no delay, whatever its disk does.
 
-`AdmissionController` starts a limit when the mean delay has been above 16 ms for four intervals without falling,
-and then holds it at 3 ms. Below 2,000 requests per second it does nothing, since so few are not the cause.
-A new request that has waited for 20 ms is refused during a limit. That only clears the queue of the onset.
+`AdmissionController` starts a limit when the mean delay has been above 16 ms for six intervals without falling,
+and then holds it at 4 ms. If the requests have also risen by half, 8 ms and three intervals suffice. Below 2,000 requests per second it
+does nothing, since so few are not the cause.
+A new request that has waited for 40 ms is refused during a limit. That only clears the queue of the onset.
 One-round prepares, requests with a version check, retries and the messages of other nodes are never refused.
+
+The table is of the first controller. [The second](#the-second-controller) changed how the rate is cut.
 
 | What I tried | Result |
 | --- | --- |
@@ -91,3 +94,45 @@ then in each later one. No overload started a failover, and every audit was exac
 the refusals from the third second on took over 20 ms, and at 1.5x 2-52%: its clients make only 100 calls per second, and need seconds to be sure.
 Trades were late for 0.7-1.7 s after a cold start, and for 0.8-2.4 s after a reset; the goal is 0.5 s. Its closed loop had no failure. At 10x the
 load generator lagged by 1.7 s, so only the simulator shows that case. [overload-limits](bugs/bug-overload-limits.md) lists what to try next.
+
+## The second controller
+
+The first one cut the rate to at most half of the handled requests. That suits an overload, but most congestions of the main job are
+bursts after a stall, at a load that the node can carry. The test for it slows all nodes to a fifth for 100 ms at 85% load. **53% of the trades were
+on time with that cut, and 91% without any admission control.**
+
+- The first cut now leaves the *sustained rate*, which is the load before the congestion. It is divided by each session's recent
+  requests, since a congested node hears from only some of its clients. The node sends it to all active clients at once.
+- A further cut takes 30%, and only once requests that were sent under the previous one still meet a growing queue.
+- One proportional term replaced the separate factor for draining.
+
+The figures are the calls on time in the simulator, in percent, with 150 clients and one seed, or two in the last rows. Differences below 3 are noise.
+The first three columns are trades in the first 1.5 s of an overload; the last two are reads at 3x with stalling disks.
+
+| Change, each added to the row above | 1.5x | 3x | 10x | Slowdown | Stalls, 60 clients | 1 client |
+| --- | --- | --- | --- | --- | --- | --- |
+| No admission control | 16 | 5 | 1 | 91 | 0 | 0 |
+| A cut to half, as in the first controller | 85 | 85 | 72 | 53 | 69 | 65 |
+| A cut to the earlier load, a broadcast, a faster rise after it, refusals after 40 ms instead of 20 | 87 | 88 | 71 | 76 | 82 | 65 |
+| One cut for each round trip; few handled requests no longer end a limit; no drain factor | 85 | 87 | 71 | 79 | 87 | 81 |
+| A surge counts twice | 86 | 91 | 83 | 79 | 78 | 82 |
+| Six intervals instead of four; a surge from 1.5x counts three times; without the faster rise | 88 | 88 | 81 | 78 | 82 | 79 |
+
+Each of these was then measured alone. A target of 4 ms instead of 3 gained 1-2 points in the overloads, and a surge that counts twice instead of three times
+gained 4 in the slowdown and lost 4 at 10x. A smaller step upwards raised the read share of `StopsRefusingAfterAnOverload/2` from 0.72-0.74 to 0.79, and with an
+integral that runs until the first cut it is 0.81-0.85. A gain that stops growing while the load follows the rate took the goodput of 0.7-1 s at 1.5x from 0.78 to 0.83-0.86.
+
+Wrong guesses, which were tuned through environment variables and not committed:
+
+- A slow start after the cut, as in TCP. Gains of 1 to 6 per second scored alike.
+- No integral while the queue drains, and a proportional term of the unaveraged delay. Neither changed a score.
+- That a limit shortens a burst. It still costs 6-12 points against none, because a call that waits for a token of its own client
+  cannot use another client's.
+
+In the client, a backlog whose calls arrive no faster than they were served before it is a loss of capacity, and is not refused for 4 s.
+A decaying *maximum* of that rate was too high for small clients: an overload of 1.2x counted as normal, and kept 57% of the goodput. It is now an average
+over the times without a backlog. Refusals also end after 250 ms in which every call had credit; before, each later burst renewed them.
+
+Restoring the tests of 0.2.1 found three more faults. Calls that a node had refused got the discount of old calls, which sustained that
+node's queue. The second of two such calls went to the end of the client's queue, and timed out. And a nearly full client refused the
+commit of an admitted trade if its pair was slow.

@@ -75,9 +75,9 @@ bucket with only the token [takes two rounds](bugs/bug-forced-token-bucket-halve
 
 ## Second review
 
-A second model-labelled review read the changes from b55440b to eb4ab06. **The tests below are looser than their predecessors, and are not restored.**
+A second model-labelled review read the changes from b55440b to eb4ab06. The tests below were looser than their predecessors. **All but the last have their earlier loads, durations and bounds again**; see [admission](admission.md#the-second-controller).
 
-| Test | Before | Now |
+| Test | Before | At eb4ab06 |
 | --- | --- | --- |
 | `LossOfCapacityForThreeSecondsCausesNoRefusal` | No failure | An expected failure |
 | `RecoversFromAColdStartAtFullLoad` | No failure, over 80% goodput | An expected failure with one client; it cannot fail with 10 or 60 |
