@@ -64,11 +64,7 @@ void AdmissionController::EndInterval(Time now) {
   const double old_base_rate = base_rate_;
   if (DetectOverload(delay_seconds)) CutRate(now);
   if (congestion_.interval_count == 0) {
-    // A surge has little delay for its first 200 ms, while most of its work is still to come.
-    const double max_rate = kSurgeRateFactor * sustained_rate_ +
-                            2 * static_cast<double>(tuning_.min_requests_per_second);
-    UpdateAverage(sustained_rate_, std::min(total_rate, max_rate),
-                  seconds / kSustainedRateAveragingSeconds);
+    UpdateAverage(sustained_rate_, total_rate, seconds / kSustainedRateAveragingSeconds);
   }
   if (base_rate_ == 0) return;
   const bool needs_broadcast = old_base_rate == 0 || base_rate_ < kBroadcastShare * old_base_rate;
