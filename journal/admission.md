@@ -90,7 +90,7 @@ then in each later one. No overload started a failover, and every audit was exac
 | The same on a host that withheld a fifth of the CPU time | 8d9099d, three runs | | 0-1%; 0% | 3 s or more |
 | | Before the change for stalls, one run, a peak of 138,000 | 73%; 76-96% | 59%; 51-102% | 1.8-3 s |
 
-**The goal of 90% from the first second on is missed, and the final controller has not run on 32 cores.** In the small setup, at 3x, 2-7% of
+These figures are of the first controller. In the small setup, at 3x, 2-7% of
 the refusals from the third second on took over 20 ms, and at 1.5x 2-52%: its clients make only 100 calls per second, and need seconds to be sure.
 Trades were late for 0.7-1.7 s after a cold start, and for 0.8-2.4 s after a reset; the goal is 0.5 s. Its closed loop had no failure. At 10x the
 load generator lagged by 1.7 s, so only the simulator shows that case. [overload-limits](bugs/bug-overload-limits.md) lists what to try next.
@@ -136,3 +136,26 @@ over the times without a backlog. Refusals also end after 250 ms in which every 
 Restoring the tests of 0.2.1 found three more faults. Calls that a node had refused got the discount of old calls, which sustained that
 node's queue. The second of two such calls went to the end of the client's queue, and timed out. And a nearly full client refused the
 commit of an admitted trade if its pair was slow.
+
+### On real processes
+
+`bench/overload.py --duration 4` with eight nodes on 32 cores and 1,000 clients; three alternating runs of 8a57a3e and f236cd5, which also has read receipts. The
+peaks were 241,000-259,000 and 228,000-266,000 operations per second. The host withheld CPU time in one run of the first controller. Shares are trades on time, of the peak's.
+
+| | First controller | Second |
+| --- | --- | --- |
+| 1.5x: first second; second; later | 85-90%; 9, 84, 88%; 80-99% | 95-105%; 86-95%; 86-106% |
+| 3x | 15-39%; 52, 93, 95%; 92-122% | 18-26%; 48-80%; 82-124% |
+| Refusals over 20 ms from the third second on, at 1.5x; at 3x | 3-13%; 1-2% | 17-68%; 2% |
+| Trades are late after 1.5x; after 3x | 0.3-0.4 s; 0.2-0.4 s | 0.4, 0.4, 1.2 s; 0.2-0.4 s |
+| 3x with a kill: that second; the next; late afterwards | 52-67%; 63-84%; 0.6-3.0 s | 35-49%; 67-91%; 0.4-1.1 s |
+| Trades are late after a cold start; after a reset | 0.9-1.1 s; 1.4-1.9 s | 1.3-1.9 s; 1.2-1.9 s |
+
+**The goals are missed, and the second controller is worse in the first two seconds at 3x, in cold starts and in the speed of refusals at 1.5x.** It stays because it
+alone passes the fault tests. No overload started a failover, and every audit was exact. At 3x the load generator's p99 lag was mostly 150-580 ms, which by itself
+makes trades late, so 10x was not run. The slowdown at 85% load was measured only in the simulator.
+
+What stands in the way is the queue delay as the only signal. In a trace of two nodes at 3x, a node handled 230,000-330,000 requests per second for 130 ms with a delay below
+7 ms, although it could sustain about 100,000. The simulator has no such phase. The sustained rate rose from 45,000 to 150,000
+meanwhile, so the first cut was twice too high. The commit "Bound how fast the sustained rate rises" prevents that and passes the scenarios. It is
+reverted, since three runs with a saturated load generator showed no gain, and should be the first to get a reference run.
