@@ -102,7 +102,7 @@ nodes. One run each, all at the same time.
 | `--poll-interval-us` 100 or 200, once it counted datagrams as events | -6% to +9% |
 | Stay on TCP while a fifth of the writes exceed one datagram (`7c439a3`) | -6% (-9 to -1) in the table's last row, against -3% without it |
 
-Not tried: UDP segmentation offload, which would make a flush of several datagrams one packet.
+[Segmentation offload](client-wakeups.md#segmentation-offload) came later.
 
 ## In the simulator, and with TLS
 

@@ -202,8 +202,9 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   void WaitForEvents(Time start_time, Duration timeout) {
+    // An interval would limit a TCP stream to one buffer of bytes for each poll.
     if (const Duration interval = poll_moderator_.GetInterval(start_time);
-        interval > Duration::zero()) {
+        interval > Duration::zero() && !poller_->had_stream_events()) {
       WaitForPost(std::min(timeout, last_wake_time_ + interval - start_time));
       return poller_->WaitForEvents(Duration::zero());
     }

@@ -54,11 +54,13 @@ void Poller::WaitForEvents(Duration timeout) {
 }
 
 void Poller::DispatchEvents() {
+  had_stream_events_ = false;
   for (size_t index = 0; index < ready_count_; ++index) {
     const uint64_t token = events_[index].data.u64;
     const uint32_t flags = events_[index].events;
     const auto descriptor = static_cast<int>(token & UINT32_MAX);
     if (GetToken(descriptor) != token) continue;
+    had_stream_events_ |= !entries_[descriptor].interest.readable;
     if (entries_[descriptor].interest.receive && (flags & ~uint32_t{EPOLLOUT}) != 0) {
       if ((flags & EPOLLRDHUP) != 0) entries_[descriptor].watcher->OnPeerClosed();
       ReceiveInput(descriptor);

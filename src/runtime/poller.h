@@ -55,6 +55,8 @@ class Poller {
   bool has_events() const { return ready_count_ > 0; }
   // Passes the collected events to their watchers.
   void DispatchEvents();
+  // Whether the last DispatchEvents had an event of a stream socket.
+  bool had_stream_events() const { return had_stream_events_; }
 
  private:
   // Also the most input that one connection passes to its handler in one iteration.
@@ -77,6 +79,7 @@ class Poller {
   std::vector<Entry> entries_;  // Indexed by descriptor.
   std::vector<epoll_event> events_;
   size_t ready_count_ = 0;
+  bool had_stream_events_ = false;
   std::unique_ptr<char[]> buffer_ = std::make_unique_for_overwrite<char[]>(kReceiveBufferBytes);
 };
 

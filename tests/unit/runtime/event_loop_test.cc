@@ -107,6 +107,20 @@ TEST_F(EventLoopTest, AcceptResumesAfterDescriptorsWereExhausted) {
   EXPECT_TRUE(RunUntil([&] { return server.received == "a"; }));
 }
 
+TEST_F(EventLoopTest, LoopThatPollsAtAnIntervalGetsPostsAndSocketEvents) {
+  Timer reply_timer(*loop_, [&] {
+    for (int count = 0; count < 100; ++count) loop_->RecordReply(milliseconds(50));
+    reply_timer.Start(Duration(100));
+  });
+  reply_timer.Start(Duration::zero());
+  RunFor(milliseconds(50));
+  RecordingPeer client;
+  client.Attach(loop_->Connect("127.0.0.1:" + ReservePort()));
+  bool has_run = false;
+  std::thread([&] { loop_->Post([&] { has_run = true; }); }).join();
+  EXPECT_TRUE(RunUntil([&] { return has_run && client.close_reason.has_value(); }));
+}
+
 class ManyConnectionsTest : public LoopFixture {
  protected:
   // Returns once the loop has accepted `count` connections.
