@@ -14,7 +14,6 @@ cmake_dependent_option(PAIRKV_BUILD_TESTS "Build the tests and the simulator"
 option(PAIRKV_PLANTED_BUGS "Compile the planted protocol bugs; never for a release" OFF)
 option(PAIRKV_FOR_CLANG_TIDY "Omit the flags that Clang rejects; never for running a program" OFF)
 set(PAIRKV_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,undefined")
-set(PAIRKV_REQUEST_PATH_FLAGS "" CACHE STRING "Compiler flags from scripts/build-profiled")
 
 include(cmake/layers.cmake)
 include(cmake/modules.cmake)
@@ -43,15 +42,6 @@ foreach(module_list IN LISTS module_lists)
   cmake_path(GET module_list PARENT_PATH module_directory)
   add_subdirectory(${module_directory})
 endforeach()
-
-if(PAIRKV_REQUEST_PATH_FLAGS)
-  separate_arguments(request_path_flags UNIX_COMMAND "${PAIRKV_REQUEST_PATH_FLAGS}")
-  foreach(name client common node persistence policy protocol replication runtime store transaction)
-    target_compile_options(pairkv_${name} PRIVATE ${request_path_flags})
-    # A profile names source paths, which ccache rewrites in only one of the two builds.
-    set_target_properties(pairkv_${name} PROPERTIES CXX_COMPILER_LAUNCHER "")
-  endforeach()
-endif()
 
 pairkv_enforce_layers()
 include(cmake/client_library.cmake)

@@ -8,16 +8,12 @@ export JOBS
 export CCACHE_BASEDIR = $(CURDIR)
 export CCACHE_NOHASHDIR = true
 
-.PHONY: build profiled demo test lint format sdk install package bundle clean
+.PHONY: build demo test lint format sdk install package bundle clean
 
 build:
 	scripts/install-dependencies build
 	cmake --preset $(PRESET) --log-level=WARNING
 	cmake --build build/$(PRESET) --parallel $(JOBS) --target pairkv
-
-profiled:
-	scripts/install-dependencies build
-	scripts/build-profiled
 
 demo: build
 	scripts/run-demo build/$(PRESET)/bin/pairkv
