@@ -45,4 +45,4 @@ packets and wakeups come first. For the user code, in this order; none of it is 
    for each node. That replaces three `std::map`s of each bucket and the B-tree.
 5. Encode a reply once, into its waiter, and copy the finished frame at the commit.
 
-Steps 1 and 3 change no format and can be measured alone.
+Steps 1 and 3 change no format and can be measured alone. [Instruction counts](instruction-count.md) later put steps 1 to 4 at 14%.
