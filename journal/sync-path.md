@@ -76,6 +76,31 @@ backup before the local submission can save at most 20 us on each member.
 
 My other guess was a lost datagram, whose timeout is 130 ms. No run counted one.
 
+## Five minutes at 100,000 ops/s
+
+One reference run at `cccfc0f1`, which also has the changes to packets and user code, on a dedicated machine with 0.3 cores of steal time on average.
+The audit was exact, and no trade was late. It has no run of the old program beside it. Times are p50, p99 and the maximum, in ms.
+
+| Load | Read | Write | Trade | Unconfirmed read | Goal |
+| --- | --- | --- | --- | --- | --- |
+| 30,000 ops/s for 10 s | 0.28, 0.8, 19 | 0.98, 5.6, 21 | 1.31, 6.2, 22 | 0.13, 0.5, 7 | p50: read 0.3, trade 1.2 |
+| 100,000 ops/s for 300 s | 0.93, 2.9, 33 | 1.71, 4.6, 30 | 2.72, 7.5, 66 | 0.38, 1.5, 18 | p99: read 2, trade 5 |
+
+| Seconds | The log | Written, MB/s | Discarded, MB/s | Mean sync; commit, us |
+| --- | --- | --- | --- | --- |
+| 0-45 | Grows, and half of the writes are zeros | 232-234 | 0 | 490-510; 1,150-1,230 |
+| 45-90 | First compaction | 296-309 | 0 | 530-620; 1,260-1,540 |
+| 90-120 | Its end | 377-420 | 0-78 | 670-710; 1,600-1,720 |
+| 120-180 | Reuses segments, and frees the small ones of the load | 178-182 | 64-156 | 450-480; 1,060-1,150 |
+| 180-300 | Steady | 184-220 | 0-17 | 405-435; 890-1,010 |
+
+Only the read's median at 30,000 ops/s meets its goal. What stands in the way:
+
+- An unconfirmed read, which has two hops and no disk, already has a p99 of 1.5 ms. A read has four hops.
+- A trade is such a read and then the slowest of about three commits, whose p99 is 1.6-3.2 ms in the steady state. A tenth are hot, and commit twice.
+- The end of the first compaction makes commits 70% slower for half a minute. In its second half, 83 commits a second on each node extended a file.
+- The p99 of a sync at 30,000 ops/s was above 3.2 ms without steal time. That phase follows the load, and was not traced.
+
 ## Restart
 
 A node with 0.91 GB of data and 3.0 GB of log, mostly entries, started in 20.8, 13.8 and 14.0 s on one core of a shared machine. Replaying each
