@@ -11,4 +11,4 @@ over 100 ms, against 14 without the queue.
 
 **Cost.** None that was measured. The finder's script passes, with no trade above 26 ms.
 
-**Test.** `ReadReservationScenario.TradeWithAFailedPairDelaysNoReadOfItsHotKey` failed before.
+**Test.** `ReadReservationScenario.TradeWithAFailedPairDelaysNoReadOfItsHotKey` failed before, and was deleted with the [read reservations](../gateway-cpu.md#read-reservations).

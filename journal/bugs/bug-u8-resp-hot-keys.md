@@ -24,7 +24,7 @@ mostly lose to 400 deposits per second before and after, and now make 18,241 att
 
 **Cause.** All callers read one version, and all but one failed. Their prepares and stored failures kept the disks busy, which slowed the winner too.
 
-**Fix.** The designs in [gateway-trades.md](../gateway-trades.md) queued a caller after its failure. Now the *read* queues: before a `GETV` or `WATCH` of a hot key, the
+**Fix, [later deleted](../gateway-cpu.md#read-reservations).** The designs in [gateway-trades.md](../gateway-trades.md) queued a caller after its failure. Now the *read* queues: before a `GETV` or `WATCH` of a hot key, the
 server takes the key's reservation at its home, in the queue that `Update` uses. The commit releases it, and so does the server if the write fails or does not come.
 Reads and checks are evaluated as before, so no answer depends on it.
 
@@ -47,4 +47,4 @@ At 42, the median was 170 ms instead of 590, and most trades still took over 100
 So the original script still reports the bug. In its one run, on a machine that was running the other tests, the key served only 29 of the 42, with 2.5 attempts each, and 86 trades gave up.
 Callers that share a connection still race, because a waiting read would block the holder's `EXEC` behind it.
 
-**Test.** `test_versioned_trades_on_a_hot_key_need_few_attempts` failed before.
+**Test.** `test_versioned_trades_on_a_hot_key_need_few_attempts` failed before, and was deleted with the queue.
