@@ -71,6 +71,7 @@ side effects, so it needs no copy and no second queue. For the same reason it ca
 [An earlier estimate](backlog-batching.md#changes) bounded its gain by TCP's 5%. That share rose to 8-10% once the iterations shortened, and one long write kept all later
 ones on TCP until its acknowledgement. A write's full datagrams are now one buffer, without padding or a change of the format. The limit of 16 KiB without an
 acknowledgement stays, and so does TCP for long writes under congestion. Replies that do not fill their datagrams are not joined.
+Values of 8 KB from two clients were as fast as over TCP (medians of -5% and +2% at 2 and 32 calls). All runs were on loopback, so none reached the fallback for a device without checksum offload.
 
 ### `ppoll`
 
@@ -94,7 +95,10 @@ one profile. The throughput did not show that. `ppoll` fails when the descriptor
   function has more than 1.6% outside the wakeups. Only fewer client datagrams or AF_XDP would change that.
 - **The load.** It takes 17-18 of its 22 cores at 250,000 ops/s. Its profile is flat, and mostly cache misses after each sleep.
 - **Code layout.** At `fc4041f`, 250,000 ops/s were sustained in one run of three, with a trade p99 of 35 ms. A build with `-flto -fprofile-use`
-  sustained them in all three, at 18, 49 and 18 ms, though after less load on the same cluster. It needs two builds and a training run.
+  sustained them in all three, at 18, 49 and 18 ms, though after less load on the same cluster. Its clients took 16.7 cores instead of 17.5.
+  The recipe: build with `-fprofile-generate`; run `pairkv bench --accounts 100000 --rate 30000 --duration 10 --threads 4 --clients 100` on four nodes and stop
+  them; rebuild in the same directory with `-flto=auto -fprofile-use -fprofile-correction -fprofile-partial-training -fuse-ld=bfd`. It is not adopted, since
+  it doubles the build and makes it need etcd.
 - **TLS.** With 375 clients, three nodes each carry 31,000-35,000 ops/s with it and 42,000-55,000 without. OpenSSL takes a quarter of a node's busy time, in
   dependent cache misses on objects whose addresses it hides. Saving two of its calls for each record gained nothing measurable. Next: decrypt a whole batch
   before its preview. The target of 10% probably needs a record layer with its keys beside the connection.
