@@ -43,6 +43,12 @@ size_t WriteScriptItem(const ScriptReplyItem& item, commands::ReplyBuilder& repl
   return 0;
 }
 
+// Clients test only the start of an error, and a script's own error is final.
+bool AsksForResend(std::string_view error) {
+  return error.starts_with("UNKNOWN") || error.starts_with("TRYAGAIN") ||
+         error.starts_with("NOSCRIPT");
+}
+
 }  // namespace
 
 void WriteScriptReply(std::string_view encoded, commands::ReplyBuilder& reply) {
@@ -61,6 +67,9 @@ void WriteScriptReply(std::string_view encoded, commands::ReplyBuilder& reply) {
 void WriteScriptFailure(const Result& result, commands::ReplyBuilder& reply) {
   switch (result.error) {
     case ErrorCode::kScriptFailed:
+      if (ScriptReplyItem error; Decode(result.current.value, error) && AsksForResend(error.text)) {
+        return reply.WriteError("ERR " + std::string(error.text));
+      }
       return WriteScriptReply(result.current.value, reply);
     case ErrorCode::kScriptsDisabled:
       return reply.WriteError("ERR scripts are disabled until the cluster's upgrade has finished");

@@ -55,6 +55,16 @@ def test_token_replays_a_reply_and_an_error(connection: RespConnection) -> None:
     assert run("MGET", "payer", "payee") == [b"50", b"30"]
 
 
+@pytest.mark.parametrize("message", ["UNKNOWN_ITEM sword", "TRYAGAIN later", "NOSCRIPT at all"])
+def test_error_of_a_script_never_asks_for_a_resend(
+    connection: RespConnection, message: str
+) -> None:
+    call = ("TXN.RUN", message, "EVAL", "return redis.error_reply(ARGV[1])", 0, message)
+    for _ in range(2):
+        error = connection.run_command(*call)
+        assert error.prefix == "ERR" and error.text.endswith(message)
+
+
 def test_every_declared_key_follows_the_token_rule(connection: RespConnection) -> None:
     run = connection.run_command
     script = "return redis.call('INCR', KEYS[1])"
