@@ -224,7 +224,11 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(
     values = {f"large:{index}": generator.randbytes(MAX_VALUE_BYTES - 256) for index in range(8)}
     values["padding"] = generator.randbytes(8 * 256)
     cases = [case for case in list_cases(generator) if case[0] != omitted_case]
+    # The memory peak depends on the order, which a new command must not change.
+    script_cases = [case for case in cases if case[0].startswith("EVAL")]
+    cases = [case for case in cases if case not in script_cases]
     generator.shuffle(cases)
+    cases += script_cases
     for key, value in values.items():
         cluster.connect().set(key, value)
     cluster.connect().hset("hash", "field", 1)
