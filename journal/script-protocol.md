@@ -115,3 +115,6 @@ A participant could refuse to lock a key that is far hotter than the home's. Tha
 
 The simulator and `pairkv chaos` send ordinary transactions as the arguments of an interpreter script, and turn its reply into their results. The history checker and the check of backups
 therefore needed no new rule. For that the result of each declaration is the key's version after the script.
+
+Four planted bugs concern scripts. Random seeds find shared locks (seed 6), an inherited decision without its writes (6) and a backup without them (28). A scenario finds the
+reply without a confirmation.
