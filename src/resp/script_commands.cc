@@ -1,4 +1,5 @@
 // EVAL, EVALSHA and SCRIPT. See docs/scripts.md.
+#include <algorithm>
 #include <array>
 #include <iterator>
 
@@ -18,7 +19,9 @@ void CheckSyntax(CommandContext& context, std::string_view body) {
   const Time start_time = server.runtime.ReadPreciseTime();
   if (!server.compile_throttle.IsAdmitted("", start_time)) return;
   context.Fail(server.script_compiler.CheckSyntax(body));
-  server.compile_throttle.RecordRun("", server.runtime.ReadPreciseTime() - start_time);
+  // A preemption must not count. The runtime's clock keeps a simulation deterministic.
+  server.compile_throttle.RecordRun("", std::min(server.script_compiler.TakeCpuTime(),
+                                                 server.runtime.ReadPreciseTime() - start_time));
 }
 
 // Caches `body` and returns its SHA-1, or calls Fail.

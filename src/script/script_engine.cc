@@ -107,9 +107,11 @@ class ScriptEngine::Implementation {
       EvictScript(entry);  // The cause may have been the CPU limit, which the next try can meet.
     }
     output.step_count = std::exchange(step_count_, 0);
-    output.cpu_time = std::exchange(cpu_time_, {});
+    output.cpu_time = TakeCpuTime();
     return output;
   }
+
+  Duration TakeCpuTime() { return std::exchange(cpu_time_, {}); }
 
   std::string CheckSyntax(std::string_view body) {
     CompileScript(body);
@@ -247,6 +249,8 @@ bool ScriptEngine::HasScript(std::string_view digest) {
 void ScriptEngine::LoadScript(std::string_view digest, std::string_view body) {
   GetImplementation().LoadScript(digest, body);
 }
+
+Duration ScriptEngine::TakeCpuTime() { return GetImplementation().TakeCpuTime(); }
 
 std::string ScriptEngine::CheckSyntax(std::string_view body) {
   return GetImplementation().CheckSyntax(body);

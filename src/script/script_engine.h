@@ -71,6 +71,8 @@ class ScriptEngine {
   void LoadScript(std::string_view digest, std::string_view body);
   // Returns the error reply of a `body` that does not compile, or else an empty string.
   std::string CheckSyntax(std::string_view body);
+  // Returns the CPU time of the calls of CheckSyntax since the last call of this or of RunScript.
+  Duration TakeCpuTime();
 
  private:
   class Implementation;
