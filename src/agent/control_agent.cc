@@ -9,6 +9,7 @@
 #include "absl/container/btree_map.h"
 #include "agent/controller_monitor.h"
 #include "agent/messages.h"
+#include "policy/machine_delay.h"
 #include "protocol/erased_addresses.h"
 #include "protocol/incarnation_tags.h"
 
@@ -251,6 +252,9 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     if (link.channel && (message.is_ping() || message.requests_inventory())) {
       control::ToController reply;
       reply.set_is_pong(message.is_ping());
+      if (const auto delay = message.is_ping() ? machine_delay_.TakeDelay() : std::nullopt) {
+        reply.set_machine_delay_us(static_cast<uint32_t>(delay->count()));
+      }
       if (message.requests_inventory()) *reply.mutable_inventory() = BuildInventory();
       if (message.requests_inventory() || runtime_.GetTime() >= link.next_repeat_time) {
         RepeatReports(link, reply);
@@ -524,6 +528,7 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
   control::ToController outbox_;
   Time next_warning_time_{};
   Time copy_queue_end_time_{};
+  MachineDelayReader machine_delay_{runtime_.counters()};
   std::vector<std::unique_ptr<Link>> links_;
   Timer flush_timer_;
   Timer join_timer_;

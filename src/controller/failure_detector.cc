@@ -197,7 +197,8 @@ void FailureDetector::ScoreHeartbeat(NodeId node, const NodeHealth& health,
   scores_.RecordHeartbeat(
       node,
       {now_, round_trip, report.sync_age + missed_delay, report.log_position,
-       health.copy_queue_delay, report.pending_image_bytes, missed_delay, report.request_count},
+       health.copy_queue_delay, report.pending_image_bytes, missed_delay, report.request_count,
+       report.machine_delay},
       is_scored);
 }
 

@@ -161,6 +161,9 @@ void Membership::RecordReports(NodeId node, Registrant& registrant,
       .copy_queue_delay = milliseconds(message.copy_queue_ms()),
       .pending_image_bytes = registrant.disk.pending_image_bytes(),
       .request_count = message.request_count()};
+  if (message.has_machine_delay_us()) {
+    node_report.machine_delay = Duration(message.machine_delay_us());
+  }
   for (const control::SuspectReport& suspect : message.suspects()) {
     const NodeInfo* info = state_.map().FindNode(suspect.node());
     if (info != nullptr && info->incarnation == suspect.incarnation()) {

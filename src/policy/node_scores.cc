@@ -16,6 +16,11 @@ constexpr Duration kRequestRateDuration = std::chrono::milliseconds(250);
 constexpr Duration kClientReportDecayDuration = std::chrono::seconds(2);  // Subtracts 1.
 constexpr Duration kPeakDecayDuration = std::chrono::seconds(8);
 constexpr double kOverloadRequestFactor = 1.5;  // Of the median node's rate.
+// A write crosses the machine of its primary in two round trips.
+constexpr int kMachineDelayWeight = 2;
+// The machine delay omits the disk, so only a log that grows this much faster excuses it.
+constexpr double kMachineBusyLogFactor = 4;
+constexpr size_t kMinMachineDelayNodeCount = 3;
 
 double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
 
@@ -81,7 +86,14 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   state.peak_other_delay =
       std::clamp(heartbeat.other_delay, state.peak_other_delay, tuning_.max_counted_delay);
   const bool is_busy = log_growth > tuning_.busy_log_bytes_per_second * ToSeconds(elapsed);
+  const double machine_increment = RecordMachineDelay(state);
   if (!is_scored) return;
+  if (machine_increment > 0 && !is_overloaded &&
+      log_growth <= kMachineBusyLogFactor * tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) {
+    state.slow_delay = state.mean_machine_delay;
+    state.is_disk_slow = false;
+    RaiseScore(node, machine_increment);
+  }
   if (previous.time < state.client_report_end_time)
     RaiseClientReportScore(state, elapsed, is_busy || is_overloaded);
   if (is_busy) return;
@@ -103,6 +115,40 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   state.slow_delay = state.mean_delay;
   state.is_disk_slow = 2 * state.mean_sync_age > state.mean_delay;
   RaiseScore(node, ComputeIncrement(delay, threshold, elapsed));
+}
+
+double NodeScores::RecordMachineDelay(Node& state) const {
+  const Heartbeat& heartbeat = state.last_heartbeat;
+  if (!heartbeat.machine_delay) return 0;
+  const Time previous_time = std::exchange(state.machine_delay_time, heartbeat.time);
+  const Duration duration =
+      heartbeat.time - std::max(previous_time, heartbeat.time - tuning_.heartbeat_interval);
+  const Duration delay = std::clamp(*heartbeat.machine_delay - heartbeat.copy_queue_delay,
+                                    Duration::zero(), tuning_.max_counted_delay);
+  // Weighted by time, because a suspect node is pinged more often.
+  state.mean_machine_delay += (delay - state.mean_machine_delay) * duration.count() /
+                              (kMeanSampleCount * tuning_.heartbeat_interval).count();
+  // Both must be high, so neither one stall nor the decay of the mean after it counts for long.
+  const Duration counted_delay = std::min(delay, state.mean_machine_delay);
+  if (counted_delay <= machine_threshold_) return 0;
+  return kMachineDelayWeight * ToSeconds(counted_delay - machine_threshold_) /
+         ToSeconds(tuning_.max_counted_delay) * ToSeconds(duration) /
+         ToSeconds(tuning_.score_rise_duration);
+}
+
+void NodeScores::UpdateMachineThreshold() {
+  std::vector<Duration> delays;
+  for (const auto& [node, state] : nodes_) {
+    if (!state.is_excluded &&
+        state.last_heartbeat.time < state.machine_delay_time + kObservationLifetime) {
+      delays.push_back(state.mean_machine_delay);
+    }
+  }
+  machine_threshold_ = Duration::max();
+  if (delays.size() < kMinMachineDelayNodeCount) return;
+  const auto upper_quartile = delays.begin() + (std::ssize(delays) - 1) * 3 / 4;
+  std::ranges::nth_element(delays, upper_quartile);
+  machine_threshold_ = tuning_.slow_delay.ToDuration(*upper_quartile);
 }
 
 double NodeScores::ComputeIncrement(Duration delay, Duration threshold, Duration elapsed) const {
@@ -231,6 +277,7 @@ void NodeScores::UpdateMedianRequestRate() {
 
 void NodeScores::UpdateScores(Duration elapsed, std::vector<Duration> delays) {
   UpdateMedianRequestRate();
+  UpdateMachineThreshold();
   UpdateSyncThreshold(elapsed);
   const double decrement = ToSeconds(elapsed) / ToSeconds(tuning_.score_decay_duration);
   for (auto& [node, state] : nodes_) {

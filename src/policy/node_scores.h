@@ -4,6 +4,7 @@
 #define PAIRKV_POLICY_NODE_SCORES_H_
 
 #include <algorithm>
+#include <optional>
 #include <span>
 #include <string>
 #include <utility>
@@ -25,6 +26,9 @@ struct Heartbeat {
   uint64_t pending_image_bytes = 0;  // For which its log write may wait.
   Duration missed_delay{};           // The partners' part of `other_delay`.
   uint64_t request_count = 0;        // Since the node started.
+  // The node's median queueing delay to other processes since it last reported one. Unlike
+  // `round_trip`, it omits the delays of the controller's machine. Absent on loopback.
+  std::optional<Duration> machine_delay = std::nullopt;
 };
 
 // A score is the integral of the node's delay above a threshold, and falls at a constant rate. At 1
@@ -51,6 +55,8 @@ class NodeScores {
     bool is_disk_slow = false;
     double requests_per_second = 0;  // Of the last few heartbeats.
     Duration relative_delay{};       // Above the median node's, over several seconds.
+    Duration mean_machine_delay{};   // Of the last few reports.
+    Time machine_delay_time = Time::min();  // Of the last report.
     Heartbeat last_heartbeat;
     Duration peak_other_delay{};  // Decays within seconds.
     Time client_report_end_time = Time::min();
@@ -107,6 +113,9 @@ class NodeScores {
   // Returns true if `state` is in a dispensable zone of which most nodes have a high score.
   bool IsInSlowZone(const Node& state) const;
   void UpdateMedianRequestRate();
+  // Returns the score that the machine delay in the last heartbeat of `state` adds.
+  double RecordMachineDelay(Node& state) const;
+  void UpdateMachineThreshold();
   void RaiseScore(NodeId node, double increment);
   void RaiseClientReportScore(Node& state, Duration elapsed, bool is_busy);
   // Returns the score that a heartbeat with `delay` adds, `elapsed` after the previous one.
@@ -123,6 +132,7 @@ class NodeScores {
   double median_requests_per_second_ = 0;
   Duration median_delay_{};
   Duration threshold_ = Duration::max();
+  Duration machine_threshold_ = Duration::max();
   Duration sync_threshold_{};  // A pending sync of this age is normal among the nodes that write.
   bool has_changed_ = false;
 };

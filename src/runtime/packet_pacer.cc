@@ -72,7 +72,11 @@ void PacketPacer::RecordRoundTrip(Duration round_trip, Time now) {
     period_end_time_ = now + kRoundTripPeriod;
   }
   min_round_trip_ = std::min(min_round_trip_, round_trip);
-  controller_.RecordQueueingDelay(round_trip - std::min(min_round_trip_, previous_min_round_trip_));
+  const Duration delay = round_trip - std::min(min_round_trip_, previous_min_round_trip_);
+  controller_.RecordQueueingDelay(delay);
+  if (now < next_machine_sample_time_) return;
+  next_machine_sample_time_ = now + MachineDelayRecorder::kMinSampleInterval;
+  controller_.machine_delay().AddSample(delay);
 }
 
 }  // namespace pairkv

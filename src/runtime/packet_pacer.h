@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/counters.h"
+#include "policy/machine_delay.h"
 #include "policy/transport_tuning.h"
 
 namespace pairkv {
@@ -22,10 +23,12 @@ class SpacingController {
   SpacingController(Duration max_spacing, Counters& counters, const TransportTuning& tuning = {})
       : max_spacing_(max_spacing),
         tuning_(tuning),
-        spacing_integral_(counters.Get("packet_spacing_integral")) {}
+        spacing_integral_(counters.Get("packet_spacing_integral")),
+        machine_delay_(counters) {}
 
   Duration max_spacing() const { return max_spacing_; }
   Duration spacing() const { return spacing_; }
+  MachineDelayRecorder& machine_delay() { return machine_delay_; }
 
   void RecordPacket(Time now);
   void RecordQueueingDelay(Duration delay);
@@ -37,6 +40,7 @@ class SpacingController {
   const Duration max_spacing_;
   const TransportTuning tuning_;
   uint64_t& spacing_integral_;  // Grows by the spacing in microseconds in each second.
+  MachineDelayRecorder machine_delay_;
   Duration spacing_{};
   int step_exponent_ = 0;
   Time last_loss_time_ = Time::min();
@@ -76,6 +80,7 @@ class PacketPacer {
   Duration min_round_trip_ = Duration::max();
   Duration previous_min_round_trip_ = Duration::max();
   Time period_end_time_ = Time::min();
+  Time next_machine_sample_time_ = Time::min();
 };
 
 }  // namespace pairkv

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "policy/machine_delay.h"
 #include "tests/unit/controller/model_cluster.h"
 #include "tests/unit/known_issue.h"
 
@@ -71,6 +72,21 @@ TEST(SlowNodeTest, BucketsOfSeverelySlowNodeFailOverWithinASecond) {
   cluster.RunUntilBalanced();
   EXPECT_EQ(cluster.GetStatus().nodes[7].state, NodeState::kDrained);
   EXPECT_THAT(cluster.GetStatus().recent_failovers.back().reason, HasSubstr("it is slow"));
+}
+
+TEST(SlowNodeTest, NodeWithPromptHeartbeatsIsExcludedByItsMachineDelay) {
+  ModelCluster cluster(MakeOptions());
+  for (int step = 0; step < 100; ++step) {
+    for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+      MachineDelayRecorder recorder(cluster.nodes[node]->process.counters());
+      for (size_t count = 0; count < MachineDelayRecorder::kWindowSampleCount; ++count) {
+        recorder.AddSample(node == 7 ? 14ms : 1ms);
+      }
+    }
+    cluster.simulation.RunFor(20ms);
+  }
+  EXPECT_THAT(ListSlowNodes(cluster), ElementsAre(7));
+  EXPECT_EQ(CountCopies(cluster, 7), 0);
 }
 
 TEST(SlowNodeTest, NodeThatClientsCannotReachGivesUpOnlyItsPrimaries) {

@@ -22,6 +22,7 @@ class NodeScoreCausesTest : public testing::Test {
     Duration copy_queue_delay{};
     uint64_t pending_image_bytes = 0;
     uint64_t requests_per_step = 0;
+    std::optional<Duration> machine_delay = std::nullopt;
   };
 
   NodeScoreCausesTest() {
@@ -42,7 +43,7 @@ class NodeScoreCausesTest : public testing::Test {
         scores_.RecordHeartbeat(node,
                                 {now_, load.round_trip, sync_age, position, load.copy_queue_delay,
                                  load.pending_image_bytes, /*missed_delay=*/{},
-                                 state.last_heartbeat.request_count + load.requests_per_step},
+                                 state.last_heartbeat.request_count + load.requests_per_step, load.machine_delay},
                                 /*is_scored=*/true);
         delays.push_back(state.mean_delay);
       }
@@ -66,6 +67,43 @@ TEST_F(NodeScoreCausesTest, NodeWithFarMoreRequestsIsSlowOnlyByItsDisk) {
   EXPECT_FALSE(scores_.GetNode(0).IsSlow());
   EXPECT_TRUE(scores_.GetNode(1).IsSlow());
   EXPECT_TRUE(scores_.GetNode(2).IsSlow());
+}
+
+TEST_F(NodeScoreCausesTest, StarvedMachineIsExcludedWhileTheControllerDelaysEveryHeartbeat) {
+  for (Load& load : loads_) {
+    load = {.round_trip = 25ms, .log_bytes_per_step = 100'000, .machine_delay = 1500us};
+  }
+  RunFor(2s);
+  loads_[3].machine_delay = 14ms;
+  RunFor(1s);
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    EXPECT_EQ(scores_.GetNode(node).is_excluded, node == 3) << "node " << node;
+  }
+}
+
+TEST_F(NodeScoreCausesTest, MachineDelayOfAllNodesOrOfOneStallRaisesNoScore) {
+  for (Load& load : loads_) load.machine_delay = 1ms;
+  RunFor(2s);
+  loads_[3].machine_delay = 100ms;
+  RunFor(33ms);
+  loads_[3].machine_delay = 1ms;
+  RunFor(1s);
+  for (Load& load : loads_) load.machine_delay = 30ms;
+  RunFor(10s);
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    EXPECT_EQ(scores_.GetNode(node).score, 0) << "node " << node;
+  }
+}
+
+TEST_F(NodeScoreCausesTest, CopiesAndRequestsExcuseAMachineDelay) {
+  for (Load& load : loads_) load = {.requests_per_step = 1000, .machine_delay = 1ms};
+  loads_[0].requests_per_step = 5000;
+  loads_[1].copy_queue_delay = 20ms;
+  RunFor(2s);
+  loads_[0].machine_delay = loads_[1].machine_delay = 20ms;
+  RunFor(10s);
+  EXPECT_FALSE(scores_.GetNode(0).IsSlow());
+  EXPECT_FALSE(scores_.GetNode(1).IsSlow());
 }
 
 TEST_F(NodeScoreCausesTest, OnlyTheDelayBeyondANodesOwnCopiesCounts) {

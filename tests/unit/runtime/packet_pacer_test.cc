@@ -177,5 +177,23 @@ TEST(PacketPacerTest, SendsOfOneIterationShareTheirTurnAndTheMaximumLimitsARemot
   EXPECT_EQ(pacer.GetSendTime(now + Duration(1)), now + milliseconds(10));
 }
 
+TEST(MachineDelayTest, OneSlowRemoteProcessWithMostPacketsDoesNotCount) {
+  Counters counters;
+  SpacingController controller(kMaxSpacing, counters);
+  MachineDelayReader reader(counters);
+  std::vector<PacketPacer> pacers(4, PacketPacer(controller));
+  for (PacketPacer& pacer : pacers) pacer.RecordRoundTrip(milliseconds(2), Time{});
+  EXPECT_EQ(reader.TakeDelay(), std::nullopt);
+  for (Time now = milliseconds(1); now < seconds(2); now += milliseconds(1)) {
+    pacers[0].RecordRoundTrip(milliseconds(60), now);
+    if (now % milliseconds(25) != Duration::zero()) continue;
+    for (size_t index = 1; index < pacers.size(); ++index) {
+      pacers[index].RecordRoundTrip(milliseconds(5), now);
+    }
+  }
+  EXPECT_EQ(reader.TakeDelay(), milliseconds(3));
+  EXPECT_EQ(reader.TakeDelay(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace pairkv
