@@ -7,6 +7,7 @@ import os
 import random
 import subprocess
 import sys
+import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -76,11 +77,26 @@ class PinnedCluster:
         for index, record in enumerate(manifest["nodes"]):
             pin_process(record["pid"], [cores[index % len(cores)]])
 
+    def pin_restarted_nodes(self, stop: threading.Event) -> None:
+        """Until `stop` is set. A node that `--faults` restarts inherits the load's cores."""
+        pinned_nodes = self.read_manifest()["nodes"]
+        while not stop.wait(0.1):
+            with contextlib.suppress(OSError):  # A killed node has no threads to list.
+                if (nodes := self.read_manifest()["nodes"]) != pinned_nodes:
+                    self.pin_processes()
+                    pinned_nodes = nodes
+
     def run_load(self, *arguments: object) -> Report:
         """Returns the `run` part of the report of a run with a new seed."""
         clients = [f"--clients={self.options.clients}", f"--threads={self.options.threads}"]
         seed = f"--seed={random.randrange(1 << 30)}"
-        run: Report = self.target.run_benchmark("--phase=run", seed, *clients, *arguments)["run"]
+        stop = threading.Event()
+        threading.Thread(target=self.pin_restarted_nodes, args=[stop], daemon=True).start()
+        try:
+            report = self.target.run_benchmark("--phase=run", seed, *clients, *arguments)
+        finally:
+            stop.set()
+        run: Report = report["run"]
         return run
 
 

@@ -15,12 +15,17 @@ from systems import Report
 def format_run(rate: int, run: Report) -> str:
     reads, trades = run["latency"]["reads"], run["latency"]["trades"]
     cost_us = 1e6 / max(run["operations_per_server_cpu_second"], 1)
+    faults = "".join(
+        f"\n{fault['kind']:>14}: {fault['late_trade_count']} late trades, "
+        f"slowest read or write {fault['outage_ms']:.0f} ms"
+        for fault in run["faults"]
+    )
     return (
         f"{rate:7} ops/s: goodput {run['goodput']:.0f}; "
         f"read p50/p99 {reads['p50_ms']:.2f}/{reads['p99_ms']:.1f} ms; "
         f"trade {trades['p50_ms']:.2f}/{trades['p99_ms']:.1f} ms; "
         f"late {run['late_trade_ratio']:.4%}; {cost_us:.0f} us/op; "
-        f"lag p99 {run['generator_lag']['p99_ms']:.1f} ms"
+        f"lag p99 {run['generator_lag']['p99_ms']:.1f} ms{faults}"
     )
 
 
