@@ -236,8 +236,7 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
     }
     if (!message.map_delta().empty()) {
       MapDelta delta;
-      if (!link.is_welcomed || !Decode(message.map_delta(), delta) || !DecodeZones(message, delta))
-        return false;
+      if (!link.is_welcomed || !DecodeMapDelta(message, delta)) return false;
       DecodeIncarnationTags(message.incarnation_tags(), delta.nodes);
       delta.swap = {cluster_id_, history_.term_id(), history_.sequence()};
       RestoreErasedAddresses(map_, delta);

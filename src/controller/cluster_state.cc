@@ -9,7 +9,7 @@
 namespace pairkv {
 namespace {
 
-// A route takes at most 80 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
+// A route takes at most 90 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
 // checkpoint chunk together stay below the 1 MiB limit of a swap.
 constexpr size_t kMaxChangedRouteCount = 4096;
 constexpr size_t kMaxChangedRecordCount = 768;
@@ -105,8 +105,7 @@ control::StateDelta ClusterState::TakeDelta() {
   for (const NodeId node : std::exchange(changed_nodes_, {})) {
     *delta.add_nodes() = records_.at(node);
   }
-  delta.set_map_delta(EncodeToString(map_delta));
-  EncodeZones(map_delta, delta);
+  EncodeMapDelta(map_delta, format_, delta);
   delta.set_failover_count(failover_count_);
   *delta.mutable_cluster_format() = EncodeFormat(format_);
   *delta.mutable_cluster() = cluster_record_;
@@ -134,7 +133,7 @@ void ClusterState::AddCheckpointChunk(size_t chunk_index) {
 
 bool ClusterState::Apply(const control::StateDelta& delta) {
   MapDelta map_delta;
-  if (!Decode(delta.map_delta(), map_delta) || !DecodeZones(delta, map_delta) ||
+  if (!DecodeMapDelta(delta, map_delta) ||
       std::cmp_not_equal(map_delta.routes.size(), delta.activated_epochs_size()) ||
       !HasRecordForEachNode(delta, map_delta)) {
     return false;

@@ -69,9 +69,8 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
       info.replaced_tags.assign(record.replaced_tags().begin(), record.replaced_tags().end());
     }
     control::FromController message;
-    message.set_map_delta(EncodeToString(delta));
+    EncodeMapDelta(delta, log_.state().format(), message);
     message.set_incarnation_tags(EncodeIncarnationTags(delta.nodes));
-    EncodeZones(delta, message);
     *message.mutable_history() = log_.GetHistoryPoint();
     payloads_[subscriber.version] = EncodeControl(std::move(message));
   }

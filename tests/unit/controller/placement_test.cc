@@ -7,6 +7,7 @@
 #include <random>
 #include <set>
 
+#include "agent/messages.h"
 #include "controller/planner.h"
 
 namespace pairkv {
@@ -50,7 +51,7 @@ class PlacementTest : public testing::TestWithParam<Shape> {
   void RunPass() {
     planner_.Plan(view_, {});
     MapDelta delta;
-    ASSERT_TRUE(Decode(state_.TakeDelta().map_delta(), delta));
+    ASSERT_TRUE(DecodeMapDelta(state_.TakeDelta(), delta));
     for (const Route& route : delta.routes) {
       ASSERT_NE(view_.nodes[route.primary.node].host_hash,
                 view_.nodes[route.backup.node].host_hash);
