@@ -7,11 +7,11 @@
 #include <string_view>
 
 #include "agent/control.pb.h"
+#include "agent/packed_routes.h"
 #include "common/format_version.h"
 #include "policy/growth_limits.h"
 #include "protocol/channel.h"
 #include "protocol/cluster_map.h"
-#include "protocol/packed_delta.h"
 
 namespace pairkv {
 
@@ -63,12 +63,12 @@ inline ClusterFormat DecodeFormat(const control::FormatVersions& versions) {
 
 // The encoding of a MapDelta, which clients also read, has no zones. The message that contains it
 // has them in its field `zones`. A failover waits while etcd parses and stores its routes, so they
-// are packed where `format` allows it. `delta.routes` is ordered by bucket.
+// are packed where `format` allows it.
 template <typename Message>
 void EncodeMapDelta(const MapDelta& delta, const ClusterFormat& format, Message& message) {
   const bool is_packed = format.active_version >= kVersion5FormatVersion;
   message.set_is_map_delta_packed(is_packed);
-  message.set_map_delta(is_packed ? PackDelta(delta, RouteDetail::kWhole) : EncodeToString(delta));
+  message.set_map_delta(is_packed ? PackWholeRoutes(delta) : EncodeToString(delta));
   if (std::ranges::all_of(delta.nodes, &std::string::empty, &NodeInfo::zone)) return;
   for (const NodeInfo& info : delta.nodes) message.add_zones(info.zone);
 }
@@ -76,7 +76,7 @@ void EncodeMapDelta(const MapDelta& delta, const ClusterFormat& format, Message&
 template <typename Message>
 [[nodiscard]] bool DecodeMapDelta(const Message& message, MapDelta& delta) {
   if (message.is_map_delta_packed()) {
-    std::optional<MapDelta> unpacked = UnpackDelta(message.map_delta(), RouteDetail::kWhole);
+    std::optional<MapDelta> unpacked = UnpackWholeRoutes(message.map_delta());
     if (!unpacked) return false;
     delta = *std::move(unpacked);
   } else if (!Decode(message.map_delta(), delta)) {

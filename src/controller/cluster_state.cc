@@ -9,7 +9,7 @@
 namespace pairkv {
 namespace {
 
-// A route takes at most 90 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
+// A route takes at most 100 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
 // checkpoint chunk together stay below the 1 MiB limit of a swap.
 constexpr size_t kMaxChangedRouteCount = 4096;
 constexpr size_t kMaxChangedRecordCount = 768;

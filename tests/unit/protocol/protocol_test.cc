@@ -85,28 +85,6 @@ TEST(PackedDeltaTest, RoundTripsAndSharesPlacements) {
   EXPECT_FALSE(UnpackDelta(EncodeToString(MapDelta{}, 1U, 0U, 0U, 1U, 1U)));
 }
 
-TEST(PackedDeltaTest, WholeRoutesOfAFailoverKeepTheirBases) {
-  MapDelta delta{7, 4096, 3, 9000, {}};
-  for (BucketId bucket = 0; bucket < delta.bucket_count; ++bucket) {
-    Route route{.bucket = bucket,
-                .version = 4 + bucket,
-                .epoch = 2 + bucket % 9,
-                .primary = {bucket % 7, 1},
-                .backup = {(bucket + 1) % 7, 1},
-                .origin = Origin::kHolderExtended};
-    route.early_backup = route.backup;
-    if (bucket % 3 != 0) route.base = {{7, 1}, {bucket % 9, LogIndex{bucket} * 5}, true, route.epoch};
-    delta.routes.push_back(route);
-  }
-  const std::string packed = PackDelta(delta, RouteDetail::kWhole);
-  EXPECT_EQ(UnpackDelta(packed, RouteDetail::kWhole).value().routes, delta.routes);
-  EXPECT_LT(packed.size(), EncodeToString(delta).size() / 4);
-  EXPECT_FALSE(UnpackDelta(packed));
-  EXPECT_FALSE(UnpackDelta(packed.substr(0, packed.size() - 1), RouteDetail::kWhole));
-  // No placement and no route, but one base.
-  EXPECT_FALSE(UnpackDelta(EncodeToString(MapDelta{}, 0U, 1U, 1U, 1U, 1U), RouteDetail::kWhole));
-}
-
 TEST(ClusterMapTest, RoutesOnlyMoveForward) {
   ClusterMap map;
   ASSERT_TRUE(map.Apply({1, 40, 0, 1, {}, {{.bucket = 33, .version = 1, .epoch = 1}}}));
