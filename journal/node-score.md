@@ -77,3 +77,24 @@ for 12 s. Several overlapped, the next fault hit a node with the only complete c
 waited up to 16 s for an image. Both commits are reverted, so a node whose data queues grow while its
 heartbeats stay prompt is still left late. A second attempt should first limit exclusions by the number of
 buckets that await an image.
+
+## A delay that the node measures itself
+
+In [the full-size run](time-breakdown.md#the-tail) starved servers made 1% of the trades late, in episodes of up to 25 s. The score missed them for two reasons.
+The controller's own machine was starved for 120 s, which put the threshold above the longest delay that counts. And the main job's log grows by
+8 MB/s, which is the rate that excuses a delay.
+
+| Signal | Verdict |
+| --- | --- |
+| The time that the host steals | The best predictor in that run, with a correlation of 0.86 to a machine's round trip. But only some hypervisors report it, and it misses a slow network card |
+| The partners' acknowledgement delays | Reverted once, as above. Two reports decide, and they include the disk |
+| A controller that gives way when its own machine is slow | It would also shorten the failure timeout, which rose to 250 ms. But its successor has the same load, and starts without scores. Not built |
+| **The median queueing delay of the node's own datagrams** | The transport already has it, for packet spacing. It has about 800 samples per second from all partners and client processes, and no part of the controller |
+
+Each remote process supplies at most one sample in 25 ms, so one busy and slow client cannot move the median. The threshold is the heartbeats' rule, three
+times the 75th percentile of the nodes, and far above the 1.6 times of the reverted attempt. A delay counts twice, because a write crosses its primary's machine in two round trips.
+Heartbeats still count, since they include the disk, and loopback has no such samples.
+
+On 40 machines the median node reported 1.2-1.5 ms, and the worst 6-10 ms over a whole run. In the two runs whose slow logs I attributed, no server made more than 94 trades late, and
+none for more than 2 s; three quarters of the slow hops were on load machines. [Those runs](time-breakdown.md#version-021-on-the-same-machines) differ from 0.2.1 in
+much else, so they do not show this change's own gain. Two of the three reached the limit of eight exclusions.

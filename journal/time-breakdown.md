@@ -118,3 +118,22 @@ A zone of 67 nodes was cut off for 20 s at 300,000 ops/s, with the active contro
 | They are sent | 1.07 s | The controller copies the whole delta for each of 133 nodes: a stall of 164 ms with 5,400 page faults |
 | All are activated | 1.5 s | Further deltas of the same size |
 | Second copies: 50%, 90%, last | 7, 13, 22 s | 24 GB, paced; the limit is 0.8 s |
+
+## Version 0.2.1 on the same machines
+
+Run A had 70 times the late trades of the last release's run, so it could have been a regression. `8d9099d` and `70c26665` with the
+[machine delay](node-score.md#a-delay-that-the-node-measures-itself) then took turns on 40 servers and 20 load machines: 8M accounts, 60,000 ops/s, no zones,
+45 s with three faults, and fresh data each time. Every audit was exact.
+
+| | `8d9099d` | New |
+| --- | --- | --- |
+| Late trades | 0.165%, 0.229%, 0.422% | 0.031%, 0.214%, 0.150% |
+| Of those, with a route change | 317, 282, 192 | 100, 87, 103 |
+| Seconds in which a server lost 1.3 cores or more | 114, 95, 75 | 77, 59, 78 |
+| Read p50; p99, ms | 8.7-9.7; 35-37 | 4.8-5.3; 26-29 |
+| Trade p50; p99, ms | 17-20; 66-68 | 11-13; 48-54 |
+| Cores of the node; of the rest of its machine | 0.23; 0.78 | 0.37; 0.94 |
+| Packets in and out, per server and second | 13,300 | 17,000 |
+| Loop iterations; synced writes, per second | 1,400; 580 | 3,900; 1,200 |
+
+So the cluster was the cause, not the code. The lower latency costs a quarter more packets and twice the syncs.
