@@ -137,3 +137,7 @@ Run A had 70 times the late trades of the last release's run, so it could have b
 | Loop iterations; synced writes, per second | 1,400; 580 | 3,900; 1,200 |
 
 So the cluster was the cause, not the code. The lower latency costs a quarter more packets and twice the syncs.
+
+## 1,000 nodes
+
+Question: do the controller's work and the time of a failover grow faster than the cluster? One machine starves 1,000 processes, so it cannot show that.
