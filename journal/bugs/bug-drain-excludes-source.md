@@ -36,7 +36,9 @@ The script passed 9 of 9 runs. Its slowest write took 0.16 to 0.27 s, and 0.47 t
 the fault, or whose target reads slowly, may be scored only once its copies have ended.
 
 **Open.** The first window of a copy is sent before any rate is known, and at 20 Mbit/s it outlasts the failure timeout.
-Smaller first chunks are left to try. A `--failure-timeout-ms` above the time of 128 KiB should avoid it.
+A channel's background copies now start with a window of 16 KiB, which grows by a 16th of the acknowledged bytes, because
+[an earlier ping](../failover-bytes.md#detection) made the scenario at 20 Mbit/s fail too. At 10 Mbit/s that ends the wrong verdict at the start, but the source is
+then excluded for heartbeats of 18-23 ms. With a growth of a quarter, one of those two scenarios passed. A `--failure-timeout-ms` above the time of 128 KiB should avoid it.
 
 **Tests.** `test_drain_does_not_exclude_the_source_of_its_move` and `SlowLinkCopyScenario` fail without the fix. The two
 scenarios at 10 Mbit/s are the expected failures.

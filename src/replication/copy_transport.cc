@@ -21,6 +21,10 @@ constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 // Above those round trips, so that only a slow link reduces the window of background copies.
 constexpr Duration kMaxBackgroundQueueDelay = std::chrono::milliseconds(25);
 constexpr int kQueueGrowthDivisor = 32;
+// The first window of a channel's background copies, which is 13 ms of a link of 10 Mbit/s. It grows
+// by a fraction of the acknowledged bytes, so that the controller learns of a queue while it is short.
+constexpr size_t kInitialWindowBytes = size_t{16} << 10U;
+constexpr size_t kSlowStartDivisor = 16;
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 // This many copies overlap, however large they are.
 constexpr size_t kMinCopyCount = 3;
@@ -132,8 +136,10 @@ void CopyTransport::SendWithinWindows() {
 
 void CopyTransport::CollectAcknowledgements(Target& target) {
   if (target.unacknowledged.empty()) return;
+  const size_t previous_bytes = target.unacknowledged.byte_count();
   target.unacknowledged.CompleteAllBut(target.channel->connection().GetUnacknowledgedBytes(),
                                        network_window_, context_.runtime.GetTime());
+  target.acknowledged_bytes += previous_bytes - target.unacknowledged.byte_count();
 }
 
 void CopyTransport::RenewBurstBudget() {
@@ -230,7 +236,13 @@ Duration CopyTransport::GetQueueDelayLimit(const Target& target) const {
          GetOverdueDuration(target).value_or(Duration::zero()) / kQueueGrowthDivisor;
 }
 
+size_t CopyTransport::GetSlowStartBytes(const Target& target) const {
+  if (ChoosePace(target) < CopyPriority::kBaseImage) return SIZE_MAX;
+  return kInitialWindowBytes + target.acknowledged_bytes / kSlowStartDivisor;
+}
+
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {
+  if (target.unacknowledged.byte_count() >= GetSlowStartBytes(target) / 4 * 3) return false;
   const Time now = context_.runtime.GetTime();
   Load load = total_load;
   if (!load.includes_stalled_targets && IsStalled(target)) load.Add(target);
@@ -268,7 +280,8 @@ size_t CopyTransport::SendNextPart(Target& target) {
   const Connection& connection = target.channel->connection();
   const size_t previous_bytes = connection.GetUnsentBytes();
   if (content.image != nullptr) {
-    const ImageChunk chunk{content.image->image_bytes(), content.image->EncodeSlice(kChunkBytes)};
+    const size_t slice_bytes = std::min(kChunkBytes, GetSlowStartBytes(target) / 2);
+    const ImageChunk chunk{content.image->image_bytes(), content.image->EncodeSlice(slice_bytes)};
     target.channel->Send(chunk);
     target.stream->sent_image_bytes += chunk.bytes.size();
     delegate_.OnImageProgress(target.stream->ticket.bucket,

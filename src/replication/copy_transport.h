@@ -89,6 +89,7 @@ class CopyTransport final : private Channel::Handler {
     Time next_dial_time = Time::min();
     std::optional<Stream> stream;  // The copy that is partly sent.
     FlightQueue unacknowledged;
+    size_t acknowledged_bytes = 0;  // On `channel`.
     FlightQueue unanswered;      // Copies that are completely sent.
     std::deque<bool> is_staged;  // For each of `unanswered`; see WriteAheadLog::StageImage.
 
@@ -129,6 +130,8 @@ class CopyTransport final : private Channel::Handler {
   // Returns nullopt unless the image for `target` has taken half of the controller's timeout.
   std::optional<Duration> GetOverdueDuration(const Target& target) const;
   Duration GetQueueDelayLimit(const Target& target) const;
+  // Returns the bytes that may be in flight to `target` while its rate is still being measured.
+  size_t GetSlowStartBytes(const Target& target) const;
   bool FitsWindows(const Load& total_load, const Target& target);
   void RenewBurstBudget();
   // Sends a chunk, the end of a copy, or both. Returns the number of bytes.
