@@ -14,6 +14,9 @@ using namespace std::chrono_literals;
 constexpr size_t kSendsPerSlice = 48;
 constexpr Duration kSliceInterval = 25ms;
 constexpr size_t kMaxCachedPayloadCount = 16;
+// Each node's connection gets a copy of a delta. Sent in parts, the first copies leave while the
+// others are made, their memory is reused, and heartbeats continue.
+constexpr size_t kMaxBytesPerIteration = size_t{512} << 10U;
 
 }  // namespace
 
@@ -24,12 +27,13 @@ MapPublisher::MapPublisher(Runtime& runtime, const StateLog& log, SessionServer&
       delta_counter_(runtime.counters().Get("controller_map_deltas")),
       broadcast_timer_(runtime,
                        [this] {
-                         for (auto& entry : subscribers_) SendDelta(entry.second);
+                         for (auto& [node, subscriber] : subscribers_) SendDeltaSoon(node, subscriber);
                        }),
-      sweep_timer_(runtime, [this] { ContinueSweep(); }) {}
+      sweep_timer_(runtime, [this] { ContinueSweep(); }),
+      urgent_timer_(runtime, [this] { ContinueUrgentSends(); }) {}
 
 void MapPublisher::Subscribe(NodeId node, SessionId session, MapVersion version) {
-  SendDelta(subscribers_[node] = {session, version});
+  SendDeltaSoon(node, subscribers_[node] = {session, version});
   RequestSweep();
 }
 
@@ -42,7 +46,7 @@ void MapPublisher::Publish(bool is_failover) {
     for (const Member& member : {route.primary, route.backup, route.move_target, route.first_holder,
                                  route.second_holder, route.suffix_holder}) {
       if (const auto entry = subscribers_.find(member.node); entry != subscribers_.end()) {
-        SendDelta(entry->second);
+        SendDeltaSoon(member.node, entry->second);
       }
     }
   }
@@ -75,9 +79,30 @@ bool MapPublisher::SendDelta(Subscriber& subscriber) {
     payloads_[subscriber.version] = EncodeControl(std::move(message));
   }
   sessions_.SendEncoded(subscriber.session, payloads_[subscriber.version]);
+  iteration_bytes_ += payloads_[subscriber.version].size();
+  urgent_timer_.Start({});
   subscriber.version = published_version_;
   ++delta_counter_;
   return true;
+}
+
+void MapPublisher::SendDeltaSoon(NodeId node, Subscriber& subscriber) {
+  if (iteration_bytes_ < kMaxBytesPerIteration) {
+    SendDelta(subscriber);
+  } else if (subscriber.version != published_version_ &&
+             !std::exchange(subscriber.is_queued, true)) {
+    urgent_nodes_.push_back(node);
+  }
+}
+
+void MapPublisher::ContinueUrgentSends() {
+  iteration_bytes_ = 0;
+  for (; !urgent_nodes_.empty() && iteration_bytes_ < kMaxBytesPerIteration;
+       urgent_nodes_.pop_front()) {
+    Subscriber& subscriber = subscribers_.at(urgent_nodes_.front());
+    subscriber.is_queued = false;
+    SendDelta(subscriber);
+  }
 }
 
 void MapPublisher::RequestSweep() {

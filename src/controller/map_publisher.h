@@ -3,6 +3,7 @@
 #ifndef PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
 #define PAIRKV_CONTROLLER_MAP_PUBLISHER_H_
 
+#include <deque>
 #include <string>
 
 #include "controller/session_server.h"
@@ -23,10 +24,14 @@ class MapPublisher {
   struct Subscriber {
     SessionId session = 0;
     MapVersion version = 0;
+    bool is_queued = false;  // In `urgent_nodes_`.
   };
 
   // Returns true if it sent a message.
   bool SendDelta(Subscriber& subscriber);
+  // Sends in this loop iteration unless its bytes are used up, and else in one of the next.
+  void SendDeltaSoon(NodeId node, Subscriber& subscriber);
+  void ContinueUrgentSends();
   void RequestSweep();
   void ContinueSweep();
 
@@ -35,11 +40,14 @@ class MapPublisher {
   absl::btree_map<NodeId, Subscriber> subscribers_;
   MapVersion published_version_;
   absl::btree_map<MapVersion, std::string> payloads_;  // Up to published_version_, by base version.
+  std::deque<NodeId> urgent_nodes_;
+  size_t iteration_bytes_ = 0;  // Sent since `urgent_timer_` last ran.
   NodeId next_sweep_node_ = 0;
   size_t remaining_count_ = 0;  // The subscribers that the sweep has yet to visit.
   uint64_t& delta_counter_;
   Timer broadcast_timer_;
   Timer sweep_timer_;
+  Timer urgent_timer_;
 };
 
 }  // namespace pairkv
