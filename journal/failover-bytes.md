@@ -1,0 +1,36 @@
+# A failover of thousands of buckets
+
+## Problem
+
+The failover was tuned on 40 and 200 nodes, where a node has 164 copies and is mostly idle. Eight nodes have 4,096 copies each, and are busy. With five pinned nodes,
+10,240 buckets and 65,000-70,000 ops/s on a shared machine, a pause or partition made 940-5,300 trades late, and a kill 60-1,400. The target
+allows about 20. And the [loss of a zone](time-breakdown.md#pushed-further) changes 10,000 routes, which every node must learn.
+
+## Bytes
+
+A route of a failover took about 38 bytes. etcd's gateway gets them as base64 in JSON, and its leader used 64 ms of CPU time in the 200 ms after a fault.
+
+| Encoding | Verdict |
+| --- | --- |
+| The codec's, field by field | The failover was stored 29-46 ms after its verdict, and once 97 ms |
+| A compressor | Not tried: a new dependency for one message |
+| The clients' dictionary of placements, plus bases ("Pack the routes that the controller stores and sends") | Stored after 11-26 ms, and etcd's leader used 32 ms. But among 200 nodes nearly every placement is distinct, so by arithmetic a zone gains nothing |
+| **A dictionary of shapes, in which members are ordinals** | Under a third of the bytes with 8, 200 and 1,000 nodes, in a unit test |
+
+The controller also copied a delta into every node's connection before it sent any. That stalled it for 164 ms when a zone of 200 nodes failed, and for
+up to 313 ms when 1,000 nodes started, mostly in page faults. It now sends 512 KiB in each loop iteration.
+
+## Detection
+
+In three runs the verdict on a pause came after 70 ms instead of 30. I first suspected the profiler. The slow log showed the cause: the first placement gives
+each pair of nodes one direction, so two of the four partners were only the victim's backups. A backup awaits no answer, and pinged only after the idle interval.
+The quorum of three waited for that. This is probably also the old defect of verdicts with [one or two reports](scaling-0.2.0.md#open-defects).
+
+A node now pings a partner that is silent for six times its mean interval between messages. The suspicion still needs an unanswered ping, so no timeout is shorter.
+The source of a copy on a link of 20 Mbit/s had survived only by that delay, so such copies now [start slowly](bugs/bug-drain-excludes-source.md).
+
+## A return after a partition
+
+Once, the buckets that moved back to a node stopped for 600 ms, and all resumed one second after the partition had ended. That is the kernel's interval between SYNs. A node dials a
+returned peer again only if its channel has been stalled for 200 ms, so it kept a dial that had been lost just before. It now checks again 200 ms later.
+The cause is inferred from those times, and no test shows it: the simulator repeats a SYN within 400 ms.
