@@ -22,9 +22,10 @@ constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 constexpr Duration kMaxBackgroundQueueDelay = std::chrono::milliseconds(25);
 constexpr int kQueueGrowthDivisor = 32;
 // The first window of a channel's background copies, which is 13 ms of a link of 10 Mbit/s. It grows
-// by a fraction of the acknowledged bytes, so that the controller learns of a queue while it is short.
+// by the bytes that are acknowledged promptly, and by a fraction of the others, so that the controller learns of a queue while it is short.
 constexpr size_t kInitialWindowBytes = size_t{16} << 10U;
 constexpr size_t kSlowStartDivisor = 16;
+constexpr Duration kPromptAckInterval = std::chrono::milliseconds(4);
 constexpr size_t kMinCopyWindowBytes = size_t{1} << 20U;
 // This many copies overlap, however large they are.
 constexpr size_t kMinCopyCount = 3;
@@ -41,6 +42,10 @@ void CopyTransport::Load::Add(const Target& target) {
   unacknowledged_bytes += target.unacknowledged.byte_count();
   // The targets share the queue of this node's link, so their bytes leave it in the same period.
   drain_duration = std::max(drain_duration, target.unacknowledged.EstimateDrainDuration());
+  // A small window may hold a single chunk, which gives that estimate no sample.
+  if (!target.unacknowledged.empty() && target.window_growth_bytes < 2 * kChunkBytes) {
+    drain_duration = std::max(drain_duration, target.last_ack_interval);
+  }
   copy_count += target.unanswered.size() + (target.stream ? 1 : 0);
   copy_bytes +=
       target.unanswered.byte_count() + (target.stream ? target.stream->GetByteCount() : 0);
@@ -137,9 +142,13 @@ void CopyTransport::SendWithinWindows() {
 void CopyTransport::CollectAcknowledgements(Target& target) {
   if (target.unacknowledged.empty()) return;
   const size_t previous_bytes = target.unacknowledged.byte_count();
+  const Duration interval = target.unacknowledged.GetStallDuration(context_.runtime.GetTime());
   target.unacknowledged.CompleteAllBut(target.channel->connection().GetUnacknowledgedBytes(),
                                        network_window_, context_.runtime.GetTime());
-  target.acknowledged_bytes += previous_bytes - target.unacknowledged.byte_count();
+  const size_t byte_count = previous_bytes - target.unacknowledged.byte_count();
+  if (byte_count == 0) return;
+  target.last_ack_interval = interval;
+  target.window_growth_bytes += byte_count / (interval <= kPromptAckInterval ? 1 : kSlowStartDivisor);
 }
 
 void CopyTransport::RenewBurstBudget() {
@@ -238,7 +247,7 @@ Duration CopyTransport::GetQueueDelayLimit(const Target& target) const {
 
 size_t CopyTransport::GetSlowStartBytes(const Target& target) const {
   if (ChoosePace(target) < CopyPriority::kBaseImage) return SIZE_MAX;
-  return kInitialWindowBytes + target.acknowledged_bytes / kSlowStartDivisor;
+  return kInitialWindowBytes + target.window_growth_bytes;
 }
 
 bool CopyTransport::FitsWindows(const Load& total_load, const Target& target) {

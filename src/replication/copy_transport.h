@@ -89,7 +89,8 @@ class CopyTransport final : private Channel::Handler {
     Time next_dial_time = Time::min();
     std::optional<Stream> stream;  // The copy that is partly sent.
     FlightQueue unacknowledged;
-    size_t acknowledged_bytes = 0;  // On `channel`.
+    size_t window_growth_bytes = 0;  // Of the slow start on `channel`.
+    Duration last_ack_interval{};
     FlightQueue unanswered;      // Copies that are completely sent.
     std::deque<bool> is_staged;  // For each of `unanswered`; see WriteAheadLog::StageImage.
 

@@ -1,13 +1,10 @@
 // An image occupies the slow link of a healthy source for seconds of simulated time.
 #include "tests/simulation/scenarios/scenario.h"
-#include "tests/unit/known_issue.h"
 
 namespace pairkv::slow_link_copy_test {
 namespace {
 
 using namespace std::chrono_literals;
-
-constexpr size_t kLowestBytesPerSecond = 1'250'000;
 
 // The parameter is the rate of each link in bytes per second.
 class SlowLinkCopyScenario : public testing::TestWithParam<size_t> {
@@ -33,10 +30,6 @@ class SlowLinkCopyScenario : public testing::TestWithParam<size_t> {
                                 scenario_.GetRoute("key").epoch == old_route_.epoch + 1;
     scenario_.network().options().host_bytes_per_second = 0;
     scenario_.FinishAndCheck();
-    if (GetParam() == kLowestBytesPerSecond) {
-      return ExpectKnownIssue(!is_source_kept,
-                              "the first window of a copy outlasts the failure timeout");
-    }
     EXPECT_TRUE(is_source_kept);
   }
 
@@ -66,7 +59,7 @@ TEST_P(SlowLinkCopyScenario, SurvivorOfAFailoverKeepsItsBucket) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Rates, SlowLinkCopyScenario,
-                         testing::Values(kLowestBytesPerSecond, 2'500'000, 10'000'000));
+                         testing::Values(1'250'000, 2'500'000, 10'000'000));
 
 }  // namespace
 }  // namespace pairkv::slow_link_copy_test
