@@ -163,7 +163,8 @@ void CopyTransport::RenewBurstBudget() {
   }
   if (now < *next_burst_time_) return;
   next_burst_time_.reset();
-  burst_budget_bytes_ = kMinNetworkWindowBytes;
+  // The last chunk of a burst may exceed its budget, and then shortens the next burst.
+  burst_budget_bytes_ = std::max(burst_budget_bytes_, -int64_t{kChunkBytes}) + int64_t{kMinNetworkWindowBytes};
 }
 
 CopyTransport::Target* CopyTransport::ChooseTarget() {
