@@ -88,8 +88,9 @@ Time PeerMonitor::GetDeadline(const Peer& state) const {
                                              tuning_.peer_timeout.max);
   }
   if (state.first_ping_time != Time::max()) return state.first_ping_time + timeout_;
+  // The iterations of an overloaded partner take about one timeout, and it needs no further pings.
   const Duration max_silence =
-      std::clamp(kUnusualIntervalFactor * state.mean_message_interval, timeout_,
+      std::clamp(kUnusualIntervalFactor * state.mean_message_interval, 2 * timeout_,
                  std::max(tuning_.idle_ping_interval * partner_count_, 4 * timeout_));
   const Time idle_deadline = state.is_partner ? state.message_time + max_silence : Time::max();
   if (state.expectation_time == Time::max()) return idle_deadline;

@@ -163,8 +163,7 @@ void CopyTransport::RenewBurstBudget() {
   }
   if (now < *next_burst_time_) return;
   next_burst_time_.reset();
-  // The last chunk of a burst may exceed its budget, and then shortens the next burst.
-  burst_budget_bytes_ = std::max(burst_budget_bytes_, -int64_t{kChunkBytes}) + int64_t{kMinNetworkWindowBytes};
+  burst_budget_bytes_ = kMinNetworkWindowBytes;
 }
 
 CopyTransport::Target* CopyTransport::ChooseTarget() {
@@ -290,7 +289,10 @@ size_t CopyTransport::SendNextPart(Target& target) {
   const Connection& connection = target.channel->connection();
   const size_t previous_bytes = connection.GetUnsentBytes();
   if (content.image != nullptr) {
-    const size_t slice_bytes = std::min(kChunkBytes, GetSlowStartBytes(target) / 2);
+    size_t slice_bytes = std::min(kChunkBytes, GetSlowStartBytes(target) / 2);
+    if (ChoosePace(target) == CopyPriority::kMove && burst_budget_bytes_ > 0) {
+      slice_bytes = std::min(slice_bytes, static_cast<size_t>(burst_budget_bytes_));
+    }
     const ImageChunk chunk{content.image->image_bytes(), content.image->EncodeSlice(slice_bytes)};
     target.channel->Send(chunk);
     target.stream->sent_image_bytes += chunk.bytes.size();
