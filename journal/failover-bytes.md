@@ -34,3 +34,30 @@ The source of a copy on a link of 20 Mbit/s had survived only by that delay, so 
 Once, the buckets that moved back to a node stopped for 600 ms, and all resumed one second after the partition had ended. That is the kernel's interval between SYNs. A node dials a
 returned peer again only if its channel has been stalled for 200 ms, so it kept a dial that had been lost just before. It now checks again 200 ms later.
 The cause is inferred from those times, and no test shows it: the simulator repeats a SYN within 400 ms.
+
+**That did not end it.** One of two later runs with the change stalled for 698 ms after a partition, so another connection probably waits for a SYN too. It is open.
+
+## Result
+
+Five pinned nodes at 65,000 ops/s on a shared machine, with a pause, a partition and a kill 8 s apart. The two programs took turns. The newer one also has a faster data path, so only the first two rows
+belong to these changes. It pinged a silent partner after one timeout. Two closed-loop scenarios then refused 14-30 calls, so it now waits for two, which can add 8 ms and was not measured.
+
+| | `2d7e2cff` | New |
+| --- | --- | --- |
+| Verdict on a pause or partition, ms | 69, 44, 50, 31 | 30, 30, 31, 38 |
+| Stored after the verdict, ms | 21, 28, 66, 23, 34, 38 | 21, 16, 25, 12, 14, 26 |
+| Late trades | 0.95%, 0.25% | 0.23%, 0.27% |
+
+The target of 0.01% is missed by far. Detection and the swap take 45 ms, the buckets' first round trips about 30 ms more, and then the survivors need their spare capacity
+to work off the backlog. Eight nodes at 300,000 ops/s were not measured with faults.
+
+## etcd's election
+
+Twelve nodes at 5,000 ops/s, one program, and four cuts of the zone with etcd's leader for each setting. They were not alternated.
+
+| Election timeout | The longest call, ms |
+| --- | --- |
+| 500 ms | 593, 639, 1,005, 988 |
+| **250 ms** | 267, 417, 330, 664 |
+
+The target of 500 ms is met three times in four. Only the second cut of the first row had the active controller too. A lower timeout was not tried, because etcd's heartbeats wait for its disk.

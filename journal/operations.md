@@ -30,7 +30,7 @@ A PID in `cluster.json` outlives its process, and a stale one must never be sign
 identified by PID, boot ID and start time. It counts as exited only when its thread count has
 dropped too: the main thread can be a zombie while another still holds the data directory's lock.
 
-etcd runs with a 50 ms heartbeat and a 500 ms election timeout, half its defaults, because repair
+etcd runs with a 25 ms heartbeat and a 250 ms election timeout ([first twice that](failover-bytes.md#etcds-election)), because repair
 stops during an election; with pre-vote, so that a member that was paused does not depose the
 leader; and with auto-compaction. These values were chosen, not swept.
 

@@ -141,3 +141,54 @@ So the cluster was the cause, not the code. The lower latency costs a quarter mo
 ## 1,000 nodes
 
 Question: do the controller's work and the time of a failover grow faster than the cluster? One machine starves 1,000 processes, so it cannot show that.
+
+1,008 nodes ran on 24 eight-core machines in three zones, with the packed routes: 16,384 buckets, 9.6M accounts, 100 clients and 14,400 ops/s. One run; both audits were exact,
+and a history of 1,702 calls had no violation. It shows the control plane, and says nothing about 3M ops/s.
+
+| Event | Result |
+| --- | --- |
+| Start | 5.8 s. The controller stalled for up to 313 ms while it copied the map for each node, and was replaced once |
+| Load | 11.7 s. 188 nodes were excluded as slow meanwhile; a starved machine has 42 |
+| A kill, pause or empty disk every 2 s, for 40 s | 0.32% late, of which 29 of 372 trades had a route change. Verdicts after 13-43 ms for a kill and 85-118 ms for a pause, and stored 8-32 ms later. Three kills hit nodes without buckets |
+| The active controller | 0.43 cores and 11,000 packets per second out; 0.21 and 7,000 with 200 nodes |
+| A zone of 336 nodes is cut off, with neither leader | The calls that waited ended after 376 ms (50%), 514 ms (90%) and 721 ms. The target is 200 ms |
+
+One failover does not grow faster than the cluster. A zone's does: the controller sends every changed route to every node.
+
+## Run B: `ed5647d7` with the changes to the failover
+
+The same layout on new machines, for 120 s with 8 faults. It had the [machine delay](node-score.md#a-delay-that-the-node-measures-itself), the changes of
+[failover-bytes.md](failover-bytes.md) with the ping after one timeout, and etcd's election timeout of 250 ms.
+
+**The record is incomplete.** The results of two load machines were too large for my download, and I released the cluster before I saw that. Large results mean many late calls, so those were
+probably the worst two. Without them the audit's totals cannot be merged: **conservation was not checked**, nor was the history. The other 98 found no wrong answer and no unequal copies.
+
+| | Limit | Run A | Run B, 98 of 100 load machines |
+| --- | --- | --- | --- |
+| Start: 50%, 90%, last | 0.05 s | 2.2, 2.2, 2.3 s | 1.9, 1.9, 2.0 s |
+| Load | 1.7 s; B 2.1 s | 8.7, 9.9, 12.8 s | 9.4, 10.7, 19.6 s; the last had lost 1.2 cores |
+| Audit | The same | 3.9, 4.1, 4.6 s | 4.1, 4.9, 6.2 s |
+| Bare round trip: p50, p99 | 2.1 ms; B 2.4 ms | 3.0, 24 ms | 3.3, 24 ms |
+| Read, write, ordinary and hot trade: p50. B has the median machine's | 2.1, 4.4, 6.5, 6.5 ms | 6.0, 6.6, 13.9, 19.8 ms | 6.4, 7.3, 14.3, 20.4 ms |
+| Their p99, which for B omits the slow load machines and is not comparable | | 60, 61, 130, 169 ms | 25, 27, 54, 82 ms |
+| The node's loop: computing; kernel; disk; waiting | | 16%; 25%; 67%; 59% | 16%; 26%; 68%; 58% |
+| Kill: verdict; stored; 50%, 90%, last | 1; 3; 11 ms | 46; 62; 84, 97, 170 ms | 46; 58; 77, 86, 136 ms |
+| Pause or partition: the same | 24; 26; 34 ms | 120; 134; 158, 170, 320 ms | 73; 82; 101, 116, 222 ms, with a healthy controller |
+| **Late trades** | | **1.84%** | **1.10%, and more with the missing two** |
+| Slow hops through servers | | 0.99% | 0.13% |
+| Slow hops on load machines | | 0.44% | 0.75% |
+| Retries | | 0.27% | 0.17% |
+| Route changes; of those, the injected faults | | 0.13%; 0.017% | 0.044%; 0.004% |
+| A zone with both leaders: takeover; 50%, 90%, last | | 0.75; 1.29, 1.44, 1.89 s | 0.52; 0.82, 0.91, 2.7 s |
+
+The clusters differ, so this is no controlled comparison. Server seconds with 1.3 stolen cores were 2.6% in A and 0.7% in B, where an exclusion ends them. No server made trades late for more than 4 s in all,
+against 28 s. The price was 59 exclusions in 150 s, and the limit of 40 was full from second 40 on. So images were nearly always in flight: 137 buckets were log-only when the zone was cut
+off, and 10,585 calls then ended unavailable and 1,869 unknown, against about 100 in A. Probably those buckets had their only complete copy in that zone.
+
+## What stands in the way
+
+- **Starved load machines.** Six of them made 62% of run B's late trades. No server can help them, and the median load machine had 0.21%.
+- **Exclusion is too coarse for episodes of seconds.** It copies 360 MB and lasts 150 s. Keeping a fifth of the nodes out is not enough when half of the machines have an episode within four minutes.
+- **A hot key takes one client round trip for each versioned trade,** so a slow client delays the bank's queue.
+- **The typical request is at 1.5 to 3 times its limit,** and waits for round trips. A read takes two, where asking the backup in parallel would take one, for more packets.
+- **A zone's loss waits for etcd's election,** and then for a broadcast whose size is the routes times the nodes. Nodes would have to relay it.

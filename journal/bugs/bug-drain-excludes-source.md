@@ -35,10 +35,9 @@ The script passed 9 of 9 runs. Its slowest write took 0.16 to 0.27 s, and 0.47 t
 **Cost.** A source that fails silently while its link is full is detected up to 300 ms later. A node whose link is itself
 the fault, or whose target reads slowly, may be scored only once its copies have ended.
 
-**Open.** The first window of a copy is sent before any rate is known, and at 20 Mbit/s it outlasts the failure timeout.
-A channel's background copies now start with a window of 16 KiB, which grows by a 16th of the acknowledged bytes, because
-[an earlier ping](../failover-bytes.md#detection) made the scenario at 20 Mbit/s fail too. At 10 Mbit/s that ends the wrong verdict at the start, but the source is
-then excluded for heartbeats of 18-23 ms. With a growth of a quarter, one of those two scenarios passed. A `--failure-timeout-ms` above the time of 128 KiB should avoid it.
+**The first window** of a copy was sent before any rate was known, and at 20 Mbit/s it outlasted the failure timeout. A channel's background copies now start with 16 KiB.
+That grows by the bytes that are acknowledged within 4 ms, and by a 16th of the others. A growth of a quarter was too fast for 10 Mbit/s, and a 16th of all bytes cost a link of 32 MB/s
+a fifth of its rate. One chunk in flight gave no estimate of the queue, so the source was scored as slow; it now reports its last acknowledgement interval.
 
 **Tests.** `test_drain_does_not_exclude_the_source_of_its_move` and `SlowLinkCopyScenario` fail without the fix. The two
-scenarios at 10 Mbit/s are the expected failures.
+scenarios at 10 Mbit/s were expected failures until the slow start.
