@@ -31,11 +31,11 @@ The source of a copy on a link of 20 Mbit/s had survived only by that delay, so 
 
 ## A return after a partition
 
-Once, the buckets that moved back to a node stopped for 600 ms, and all resumed one second after the partition had ended. That is the kernel's interval between SYNs. A node dials a
-returned peer again only if its channel has been stalled for 200 ms, so it kept a dial that had been lost just before. It now checks again 200 ms later.
-The cause is inferred from those times, and no test shows it: the simulator repeats a SYN within 400 ms.
+Once, the buckets that moved back to a node stopped for 600 ms, until about a second after the partition had ended. I took that for the kernel's interval between SYNs: a node dials a
+returned peer again only if its channel has been stalled for 200 ms, so it keeps a dial that was lost just before. "Dial a returned node again if a dial was lost just before its return" checked again 200 ms later.
 
-**That did not end it.** One of two later runs with the change stalled for 698 ms after a partition, so another connection probably waits for a SYN too. It is open.
+**That guess was wrong, and the change is reverted.** A run with it stalled for 698 ms. Both stalls ended 4.2 s after the partition had *begun*, although it lasted 3.0 s in one run and 2.7 s in the other.
+So a timer of a connection that the partition stalled probably ends them, perhaps a client's. It is open. `pairkv bench --faults partition --fault-duration 3` on five busy nodes showed it in about one run of three.
 
 ## Result
 

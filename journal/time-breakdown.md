@@ -181,7 +181,7 @@ probably the worst two. Without them the audit's totals cannot be merged: **cons
 | Route changes; of those, the injected faults | | 0.13%; 0.017% | 0.044%; 0.004% |
 | A zone with both leaders: takeover; 50%, 90%, last | | 0.75; 1.29, 1.44, 1.89 s | 0.52; 0.82, 0.91, 2.7 s |
 
-The clusters differ, so this is no controlled comparison. Server seconds with 1.3 stolen cores were 2.6% in A and 0.7% in B, where an exclusion ends them. No server made trades late for more than 4 s in all,
+The clusters differ, so this is no controlled comparison. Server seconds with 1.3 stolen cores were 2.6% in A and 0.7% in B, where an exclusion ends them. None of the seven worst servers made trades late for more than 4 s in all,
 against 28 s. The price was 59 exclusions in 150 s, and the limit of 40 was full from second 40 on. So images were nearly always in flight: 137 buckets were log-only when the zone was cut
 off, and 10,585 calls then ended unavailable and 1,869 unknown, against about 100 in A. Probably those buckets had their only complete copy in that zone.
 

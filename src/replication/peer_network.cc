@@ -76,18 +76,8 @@ void PeerNetwork::OnMapChanged() {
   for (const NodeInfo& info : context_.map.nodes()) {
     if (info.node >= peers_.size()) continue;
     SetIncarnation(info.node, std::max(info.incarnation, peers_[info.node].incarnation));
-    if (!info.is_up || (!has_self_changed && info.version <= old_version)) continue;
-    ResetIfStalled(info.node);
-    if (const Channel* sender = peers_[info.node].sender; sender != nullptr && !sender->is_open()) {
-      returned_nodes_.push_back(info.node);
-      return_timer_.Stop();
-      return_timer_.Start(context_.tuning.transport.stalled_channel_timeout);
-    }
+    if (info.is_up && (has_self_changed || info.version > old_version)) ResetIfStalled(info.node);
   }
-}
-
-void PeerNetwork::ResetStalledReturns() {
-  for (const NodeId node : std::exchange(returned_nodes_, {})) ResetIfStalled(node);
 }
 
 void PeerNetwork::OnOpen(Channel& channel) {

@@ -120,7 +120,6 @@ class PeerNetwork final : private Channel::Handler {
   bool FinishMerge(Peer& peer);
   // Resets the channels to `node` if nothing has arrived for a while, although something is due.
   void ResetIfStalled(NodeId node);
-  void ResetStalledReturns();
   void Reset(NodeId node);
   // Updates `background_account_` now, and repeatedly until no channel has a background frame.
   void ChargeBackgroundFrames();
@@ -133,10 +132,6 @@ class PeerNetwork final : private Channel::Handler {
   PeerMonitor& monitor_;
   std::vector<Peer> peers_;
   MapVersion map_version_ = 0;
-  // These have returned, and are checked again, because a dial just before the end of a partition
-  // is not stalled yet, and the kernel repeats it only after a second.
-  std::vector<NodeId> returned_nodes_;
-  Timer return_timer_{context_.runtime, [this] { ResetStalledReturns(); }};
   ByteBuffer local_output_;
   ByteBuffer local_input_;
   Timer local_timer_;
