@@ -26,8 +26,11 @@ In three runs the verdict on a pause came after 70 ms instead of 30. I first sus
 each pair of nodes one direction, so two of the four partners were only the victim's backups. A backup awaits no answer, and pinged only after the idle interval.
 The quorum of three waited for that. This is probably also the old defect of verdicts with [one or two reports](scaling-0.2.0.md#open-defects).
 
-A node now pings a partner that is silent for six times its mean interval between messages. The suspicion still needs an unanswered ping, so no timeout is shorter.
+"Ping a busy partner whose messages stop" pings a partner that is silent for six times its mean interval between messages. The suspicion still needs an unanswered ping, so no timeout is shorter.
 The source of a copy on a link of 20 Mbit/s had survived only by that delay, so such copies now [start slowly](bugs/bug-drain-excludes-source.md).
+
+**That ping is reverted, although it works.** With it, `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves` failed in three builds: the least of 48 callers committed 3 or 4 scripts, where 5 are required and the mean is 9. Without it that caller
+had 6. I know of no mechanism but the shifted timing, and did not search for a constant that passes. Restore it once contending scripts are served more evenly.
 
 ## A return after a partition
 

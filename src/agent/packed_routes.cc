@@ -97,8 +97,9 @@ std::string PackWholeRoutes(const MapDelta& delta) {
         shape_indexes.try_emplace(absl::string_view(key.data(), key.size()), header.routes.size());
     key.Consume(key.size());
     if (is_new_shape) header.routes.push_back(shape);
-    numbers.insert(numbers.end(), {shape_entry->second, EncodeDifference(route.bucket, previous.bucket),
-                                   EncodeDifference(route.version, previous.version), route.epoch});
+    numbers.insert(numbers.end(),
+                   {shape_entry->second, EncodeDifference(route.bucket, previous.bucket),
+                    EncodeDifference(route.version, previous.version), route.epoch});
     for (const Member& member : route_members) {
       const auto [entry, is_new] =
           member_indexes.try_emplace({member.node, member.incarnation}, members.size());

@@ -194,12 +194,11 @@ void FailureDetector::ScoreHeartbeat(NodeId node, const NodeHealth& health,
         GetQuorum(node) > 1 ? std::min(missed_delay, tuning_.max_counted_delay) : Duration::zero();
   }
   missed_delay -= std::min(missed_delay, health.copy_queue_delay);
-  scores_.RecordHeartbeat(
-      node,
-      {now_, round_trip, report.sync_age + missed_delay, report.log_position,
-       health.copy_queue_delay, report.pending_image_bytes, missed_delay, report.request_count,
-       report.machine_delay},
-      is_scored);
+  scores_.RecordHeartbeat(node,
+                          {now_, round_trip, report.sync_age + missed_delay, report.log_position,
+                           health.copy_queue_delay, report.pending_image_bytes, missed_delay,
+                           report.request_count, report.machine_delay},
+                          is_scored);
 }
 
 // After a partition, a node's links to its peers may recover later than that to the controller.

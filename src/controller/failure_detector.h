@@ -43,7 +43,7 @@ class FailureDetector {
     Duration
         copy_queue_delay{};  // For which the report may have waited behind the sender's copies.
     uint64_t pending_image_bytes = 0;
-    uint64_t request_count = 0;  // Since the sender started.
+    uint64_t request_count = 0;                            // Since the sender started.
     std::optional<Duration> machine_delay = std::nullopt;  // See Heartbeat.
   };
 

@@ -27,7 +27,8 @@ MapPublisher::MapPublisher(Runtime& runtime, const StateLog& log, SessionServer&
       delta_counter_(runtime.counters().Get("controller_map_deltas")),
       broadcast_timer_(runtime,
                        [this] {
-                         for (auto& [node, subscriber] : subscribers_) SendDeltaSoon(node, subscriber);
+                         for (auto& [node, subscriber] : subscribers_)
+                           SendDeltaSoon(node, subscriber);
                        }),
       sweep_timer_(runtime, [this] { ContinueSweep(); }),
       urgent_timer_(runtime, [this] { ContinueUrgentSends(); }) {}

@@ -89,7 +89,8 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
   const double machine_increment = RecordMachineDelay(state);
   if (!is_scored) return;
   if (machine_increment > 0 && !is_overloaded &&
-      log_growth <= kMachineBusyLogFactor * tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) {
+      log_growth <=
+          kMachineBusyLogFactor * tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) {
     state.slow_delay = state.mean_machine_delay;
     state.is_disk_slow = false;
     RaiseScore(node, machine_increment);

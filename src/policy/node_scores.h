@@ -53,9 +53,9 @@ class NodeScores {
     // From the last heartbeat that raised the score. An excluded node may have no delay.
     Duration slow_delay{};
     bool is_disk_slow = false;
-    double requests_per_second = 0;  // Of the last few heartbeats.
-    Duration relative_delay{};       // Above the median node's, over several seconds.
-    Duration mean_machine_delay{};   // Of the last few reports.
+    double requests_per_second = 0;         // Of the last few heartbeats.
+    Duration relative_delay{};              // Above the median node's, over several seconds.
+    Duration mean_machine_delay{};          // Of the last few reports.
     Time machine_delay_time = Time::min();  // Of the last report.
     Heartbeat last_heartbeat;
     Duration peak_other_delay{};  // Decays within seconds.

@@ -7,9 +7,6 @@ namespace pairkv {
 namespace {
 
 constexpr int kAveragedPongCount = 8;
-constexpr int kAveragedIntervalCount = 16;
-// Of Poisson arrivals, one interval in 400 exceeds this multiple of the mean.
-constexpr int kUnusualIntervalFactor = 6;
 
 }  // namespace
 
@@ -35,14 +32,6 @@ void PeerMonitor::SetPartner(NodeId peer, bool is_partner) {
   if (std::exchange(GetPeer(peer).is_partner, is_partner) == is_partner) return;
   partner_count_ += is_partner ? 1 : -1;
   ScheduleCheck(GetDeadline(peers_[peer]));
-}
-
-void PeerMonitor::RecordArrival(Peer& state) {
-  const Time now = runtime_.GetTime();
-  const Duration interval =
-      std::min(now - std::exchange(state.message_time, now), tuning_.peer_timeout.max);
-  state.mean_message_interval += (interval - state.mean_message_interval) / kAveragedIntervalCount;
-  ScheduleCheck(GetDeadline(state));
 }
 
 void PeerMonitor::RecordConnectionLoss(NodeId peer) {
@@ -88,11 +77,10 @@ Time PeerMonitor::GetDeadline(const Peer& state) const {
                                              tuning_.peer_timeout.max);
   }
   if (state.first_ping_time != Time::max()) return state.first_ping_time + timeout_;
-  // The iterations of an overloaded partner take about one timeout, and it needs no further pings.
-  const Duration max_silence =
-      std::clamp(kUnusualIntervalFactor * state.mean_message_interval, 2 * timeout_,
-                 std::max(tuning_.idle_ping_interval * partner_count_, 4 * timeout_));
-  const Time idle_deadline = state.is_partner ? state.message_time + max_silence : Time::max();
+  const Time idle_deadline =
+      state.is_partner
+          ? state.message_time + std::max(tuning_.idle_ping_interval * partner_count_, 4 * timeout_)
+          : Time::max();
   if (state.expectation_time == Time::max()) return idle_deadline;
   return std::min(idle_deadline, state.expectation_time + timeout_);
 }

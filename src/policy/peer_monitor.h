@@ -28,8 +28,7 @@ class PeerMonitor {
   // Forgets the earlier process of `peer` if `incarnation` differs. A peer is ignored while its
   // incarnation is 0, which is the default.
   void SetIncarnation(NodeId peer, Incarnation incarnation);
-  // A partner is also pinged while it owes no answer: when it is idle, or when its frequent
-  // messages stop. A backup has no other evidence against its primary.
+  // A partner is also pinged while it owes no answer.
   void SetPartner(NodeId peer, bool is_partner);
 
   // A message was sent to `peer` that it answers at once, or after a sync.
@@ -40,8 +39,8 @@ class PeerMonitor {
   }
   void RecordMessage(NodeId peer) {
     if (peer >= peers_.size()) return;
+    peers_[peer].message_time = runtime_.GetTime();
     ClearExpectation(peer);
-    if (peers_[peer].message_time != runtime_.GetTime()) RecordArrival(peers_[peer]);
   }
   void RecordConnectionLoss(NodeId peer);
   void RecordRoundTrip(Duration round_trip);
@@ -51,8 +50,6 @@ class PeerMonitor {
  private:
   struct Peer {
     Time message_time{};
-    // Between the loop iterations that have had its messages.
-    Duration mean_message_interval = std::chrono::seconds(1);
     // These two are Time::max() from each message until the next such event.
     Time expectation_time = Time::max();
     Time first_ping_time = Time::max();
@@ -63,7 +60,6 @@ class PeerMonitor {
   };
 
   Peer& GetPeer(NodeId peer);
-  void RecordArrival(Peer& state);
   void ClearExpectation(NodeId peer) {
     Peer& state = peers_[peer];
     state.expectation_time = state.first_ping_time = Time::max();

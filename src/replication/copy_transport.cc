@@ -21,8 +21,9 @@ constexpr size_t kReservedWindowBytes = size_t{640} << 10U;
 // Above those round trips, so that only a slow link reduces the window of background copies.
 constexpr Duration kMaxBackgroundQueueDelay = std::chrono::milliseconds(25);
 constexpr int kQueueGrowthDivisor = 32;
-// The first window of a channel's background copies, which is 13 ms of a link of 10 Mbit/s. It grows
-// by the bytes that are acknowledged promptly, and by a fraction of the others, so that the controller learns of a queue while it is short.
+// The first window of a channel's background copies, which is 13 ms of a link of 10 Mbit/s. It
+// grows by the bytes that are acknowledged promptly, and by a fraction of the others, so that the
+// controller learns of a queue while it is short.
 constexpr size_t kInitialWindowBytes = size_t{16} << 10U;
 constexpr size_t kSlowStartDivisor = 16;
 constexpr Duration kPromptAckInterval = std::chrono::milliseconds(4);
@@ -148,7 +149,8 @@ void CopyTransport::CollectAcknowledgements(Target& target) {
   const size_t byte_count = previous_bytes - target.unacknowledged.byte_count();
   if (byte_count == 0) return;
   target.last_ack_interval = interval;
-  target.window_growth_bytes += byte_count / (interval <= kPromptAckInterval ? 1 : kSlowStartDivisor);
+  target.window_growth_bytes +=
+      byte_count / (interval <= kPromptAckInterval ? 1 : kSlowStartDivisor);
 }
 
 void CopyTransport::RenewBurstBudget() {

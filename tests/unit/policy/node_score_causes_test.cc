@@ -40,11 +40,12 @@ class NodeScoreCausesTest : public testing::Test {
         if (load.is_reported_by_clients) scores_.RecordClientReport(node, now_);
         const Duration sync_age = load.sync_duration > 0ms ? now_ % load.sync_duration : 0ms;
         const LogPosition position = state.last_heartbeat.log_position + load.log_bytes_per_step;
-        scores_.RecordHeartbeat(node,
-                                {now_, load.round_trip, sync_age, position, load.copy_queue_delay,
-                                 load.pending_image_bytes, /*missed_delay=*/{},
-                                 state.last_heartbeat.request_count + load.requests_per_step, load.machine_delay},
-                                /*is_scored=*/true);
+        scores_.RecordHeartbeat(
+            node,
+            {now_, load.round_trip, sync_age, position, load.copy_queue_delay,
+             load.pending_image_bytes, /*missed_delay=*/{},
+             state.last_heartbeat.request_count + load.requests_per_step, load.machine_delay},
+            /*is_scored=*/true);
         delays.push_back(state.mean_delay);
       }
       scores_.UpdateScores(kStep, std::move(delays));

@@ -53,20 +53,6 @@ TEST_F(PeerMonitorTest, BusyLinkCarriesNoPing) {
   EXPECT_EQ(ping_count_, 0);
 }
 
-TEST_F(PeerMonitorTest, BusyPartnerThatOwesNoAnswerIsSuspectedLongBeforeAnIdleOne) {
-  for (NodeId peer = 0; peer < 8; ++peer) monitor_.SetPartner(peer, true);
-  for (int batch = 0; batch < 500; ++batch) {
-    simulation_.RunFor(1ms);
-    for (NodeId peer = 0; peer < 8; ++peer) monitor_.RecordMessage(peer);
-  }
-  EXPECT_EQ(ping_count_, 0);
-  answers_pings_ = false;
-  simulation_.RunFor(23ms);
-  EXPECT_FALSE(monitor_.IsSuspected(1));
-  simulation_.RunFor(3ms);
-  EXPECT_TRUE(monitor_.IsSuspected(1));
-}
-
 TEST_F(PeerMonitorTest, IdlePingRateDoesNotGrowWithThePartnerCount) {
   for (const NodeId partner_count : {4U, 16U, kPeerCount}) {
     for (NodeId peer = 0; peer < partner_count; ++peer) monitor_.SetPartner(peer, true);
