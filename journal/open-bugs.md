@@ -23,7 +23,7 @@ The README and docs/known-issues.md have the effect of each row.
 | new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | seen at d76caa8; eb4ab06 kept 209,000-220,000 of 300,000 | None | [read-receipts](read-receipts.md#measurements), [reference-run](reference-run.md) |
 | new | Single stalls of 130-200 ms without a fault make up to 1.7% of a 10 s run's trades late | **open**, not traced | None | [reference-run](reference-run.md#the-late-trades-at-100000-opss) |
 | new | 60 clients overload a cluster whose disks stall: the read share is 0.703 against a bound of 0.7, and 0.693 with read receipts, which are therefore reverted | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
-| new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 16th of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
+| new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 32nd of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |

@@ -25,6 +25,7 @@ class NodeImpl final : public Node,
       : runtime_(runtime), options_(std::move(options)), on_fatal_(std::move(on_fatal)) {}
 
   absl::Status Open(std::unique_ptr<Disk> disk) {
+    runtime_.memory_pool().set_limit_bytes(options_.get_memory_limit(map_));  // For the replay.
     auto log = WriteAheadLog::Open(runtime_, std::move(disk), options_.log, *this);
     if (!log.ok()) return log.status();
     log_ = *std::move(log);
@@ -106,7 +107,7 @@ class NodeImpl final : public Node,
     return buckets_.StartImage(*buckets_.Find(bucket), memory_.budget().GetMaxPreservedBytes());
   }
   absl::Cord EncodeImageTrailer(BucketId bucket) override {
-    return BucketTable::EncodeImageTrailer(*buckets_.Find(bucket), format_.active_version);
+    return buckets_.EncodeImageTrailer(*buckets_.Find(bucket), format_.active_version);
   }
   size_t GetLiveBytes() const override { return buckets_.live_bytes(); }
   void OnDurable() override {

@@ -18,7 +18,10 @@ namespace {
 // If both members restart, either may lack the other's last entries. Without them it would need an
 // image, and a large one does not fit beside the copy that it replaces. So a replay keeps between
 // this many bytes of them and twice as many.
-size_t GetRestartSuffixBytes(const Bucket& bucket) { return bucket.state.GetImageBytes() / 16; }
+size_t GetRestartSuffixBytes(const Bucket& bucket, const MemoryPool& pool) {
+  const size_t image_bytes = bucket.state.GetImageBytes();
+  return image_bytes > pool.limit_bytes() / 16 ? image_bytes / 32 : 0;
+}
 
 std::unique_ptr<LogSuffix> BuildSuffix(const Bucket& bucket,
                                        std::span<const EntryWindow::Record> last_records) {
@@ -31,8 +34,8 @@ std::unique_ptr<LogSuffix> BuildSuffix(const Bucket& bucket,
 }
 
 // Returns the record of the last entries that the partner may lack, or "" if there are none.
-std::string EncodeLastEntries(const Bucket& bucket) {
-  const size_t max_bytes = GetRestartSuffixBytes(bucket);
+std::string EncodeLastEntries(const Bucket& bucket, size_t max_bytes) {
+  if (max_bytes == 0) return {};
   std::unique_ptr<LogSuffix> window_suffix;
   std::optional<SuffixView> suffix;
   if (bucket.cursor.window != nullptr) {
@@ -55,7 +58,7 @@ bool SetLastEntries(Bucket& bucket, SuffixView suffix) {
   if (bucket.is_log_only || suffix.ComputeEnd() != bucket.position()) return false;
   bucket.suffix = std::make_unique<LogSuffix>(suffix.start);
   bucket.stable_point = {.position = suffix.start};
-  bucket.max_suffix_bytes = 2 * GetRestartSuffixBytes(bucket);
+  bucket.max_suffix_bytes = kMaxSuffixBytes;
   while (const std::optional<std::string_view> entry = suffix.PopEntry()) {
     if (!bucket.suffix->AppendEntry(*entry)) return false;
   }
@@ -192,7 +195,7 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
 
 bool BucketTable::ReplayEntry(Bucket& bucket, std::string_view entry, bool is_revocable) {
   if (bucket.is_log_only) return ApplyEntry(bucket, entry, is_revocable);
-  const size_t max_bytes = 2 * GetRestartSuffixBytes(bucket);
+  const size_t max_bytes = 2 * GetRestartSuffixBytes(bucket, pool_);
   if (entry.size() + kMaxVarintBytes > max_bytes / 2) {
     bucket.suffix.reset();
   } else {
@@ -214,10 +217,12 @@ std::unique_ptr<ImageSource> BucketTable::StartImage(const Bucket& bucket,
                                         max_preserved_bytes);
 }
 
-absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket, uint32_t format_version) {
+absl::Cord BucketTable::EncodeImageTrailer(const Bucket& bucket, uint32_t format_version) const {
   if (bucket.is_log_only) return absl::Cord(EncodeSuffixRecord(bucket.suffix->view()));
   const std::vector<absl::Cord> undo_records = ListUndoRecords(bucket);
-  absl::Cord trailer(format_version >= kVersion5FormatVersion ? EncodeLastEntries(bucket) : "");
+  absl::Cord trailer(format_version >= kVersion5FormatVersion
+                         ? EncodeLastEntries(bucket, GetRestartSuffixBytes(bucket, pool_))
+                         : "");
   if (!undo_records.empty() && !IsPlanted(PlantedBug::kCompactionForgetsUndo)) {
     trailer.Append(EncodeUndoRecords(LocalRecordType::kUndoRecords, undo_records));
   }

@@ -51,7 +51,7 @@ class BucketTable {
   [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record);
   // These two implement the methods of WriteAheadLog::Delegate with the same names.
   std::unique_ptr<ImageSource> StartImage(const Bucket& bucket, size_t max_preserved_bytes) const;
-  static absl::Cord EncodeImageTrailer(const Bucket& bucket, uint32_t format_version);
+  absl::Cord EncodeImageTrailer(const Bucket& bucket, uint32_t format_version) const;
 
   // Appends an entry of another node, which makes all earlier entries irrevocable. Returns false,
   // and changes nothing, if `entry` is malformed.

@@ -69,7 +69,13 @@ class CopyScenario : public testing::Test {
 
 // The image of a large bucket would not fit beside the shorter copy.
 TEST_F(CopyScenario, RestartedHoldersWithDifferentLogEndsNeedNoImage) {
-  WriteLargeBucket();
+  for (size_t index = 0; index * kValueBytes < kMinProcessLimitBytes / 15; ++index) {
+    WriteValue(index, 'a');
+  }
+  for (SimProgram* node : cluster().nodes()) {
+    node->memory_limit_bytes = kMinProcessLimitBytes;
+    node->process->memory_pool().set_limit_bytes(kMinProcessLimitBytes);
+  }
   for (const bool is_primary_ahead : {true, false}) {
     SimProgram* ahead = &scenario_.GetPrimary(FormatKey(0));
     SimProgram* behind = &scenario_.GetBackup(FormatKey(0));
