@@ -24,12 +24,50 @@ The user code is flat. Its largest entries are `memmove` and the allocator, with
 
 | Change | Gain by itself |
 | --- | --- |
-| `--resp-socket` | See the results |
-| [Threads](gateway-threads.md) | See the results |
+| `--resp-socket` | 32-44% with a pool; see the results |
+| [Threads](gateway-threads.md) | A pool on three cores reached 82,000, where the nodes were saturated. One run |
 | The parser reads a length in one pass, and a task is moved once less | Below the noise of the shared machine. The parser's share of the profile went from about 4.5% to 2.6% in an overload |
 | Prefetching a session at its input and at its result (`09ca20f8`) | None: user code had 44% and 50% of the time, against 42% and 41%. Reverted |
 | Huge pages | Within the noise. Not kept, because that memory never returns |
 | `io_uring` for the sockets | Not tried again. It saves only the entry into the kernel, and cost CPU time in the nodes |
+
+## Results
+
+`bench/gateway.py` on a shared machine: four nodes, one gateway core, ten clients in a closed loop, three alternating runs. Thousands of operations per second.
+
+| Clients | 8d9099d | Now |
+| --- | --- | --- |
+| Pool, TCP | 29.8, 32.5, 30.1 | 32.0, 30.6, 31.8 |
+| Pool, Unix socket | | 42.1, 40.6, 45.7 |
+| One connection each, with `CLIENT ORDERING KEY` | | 91.0, 54.9, 101.3 |
+
+**The goal is missed for a pool, which gained nothing on TCP.** The last row is another workload and no gain: the gateway from before these changes reached 92 in one such run.
+
+The same comparison with eight nodes on a 32-core machine gave 19.5-22.6 for 8d9099d, and only 7.5-8.4 now. Its host withheld about as much CPU time as it granted to the new runs, whose other figures
+varied fourfold. I suspect the spinning of the eight nodes, but have not shown it. **It needs repeating on a quiet machine.** So does the unloaded guarded trade: a gateway added -0.2, 0.4 and 3.0 ms there, and 0.7-1.6 ms at 8d9099d.
+
+### Other uses
+
+`bench/resp_benchmark.py`, one run each, per second. Both gateways have two cores and the same four nodes. Valkey has one copy, and all logs are in memory.
+
+| Workload | Gateway of 8d9099d | Now | Valkey |
+| --- | --- | --- | --- |
+| Bulk load | 137,000 | 148,000 | 357,000 |
+| Mixed pipeline | 125,000 | 141,000 | 271,000 |
+| `GET`, 50 x 16 | 371,000 | 647,000 | 449,000 |
+| `SET`, 50 x 16 | 115,000 | 138,000 | 323,000 |
+| `SETEX`, 50 x 16 | 93,000 | 103,000 | 387,000 |
+| `TTL`, 50 x 16 | 512,000 | 790,000 | 617,000 |
+| `MGET` of 100 | 7,500 | 7,100 | 8,800 |
+| `HSET`; `HGETALL` of 1,000 fields | 690; 3,700 | 670; 4,100 | 2,600; 2,900 |
+| `HMGET` of 100 | 7,600 | 7,800 | 22,400 |
+| `SET`; `GET` of 100 KB | 5,600; 14,300 | 6,500; 15,000 | 7,400; 15,200 |
+| Zipf keys, 80% reads, 8 x 64 | 37,000 | 42,000 | 361,000 |
+| `MSET` of 10 among 100 keys | 3,400 | 3,200 | 36,000 |
+| `WATCH` trades on one key | 1,005 | 833 | 5,700 |
+
+The last row lost 17%, probably with the read reservations. The last three are the worst gaps, and none is fixed: their writers wait for each other's synced round trips, not for a core.
+One connection in the default ordering, as a plain ioredis has, carries 16,000-28,000 operations per second of the main job. Ten of them together carry no more, with the gateway 43% busy.
 
 ## Read reservations
 

@@ -35,3 +35,24 @@ One gateway core, 10 clients, single runs on a shared machine whose speed varied
 | Every connection with a full queue is a bulk | Ten stock connections at 1.5x filled theirs before the overload was found: 0 |
 | Refusing stock tokens with `-UNKNOWN`, once refusing all else is not enough | 2 and then 0 at 3x, against 76-89 without such refusals |
 | [`BacklogMonitor`](admission.md#the-client), to spare a large closed loop | Not built. It needs 0.75 s, and it cannot count arrivals that wait in a socket. So multiplexed callers with over 100 ms of work in flight are refused, although their number is constant |
+
+## Results
+
+One gateway core and ten clients, single runs on a shared machine. Thousands of operations per second that were on time, after the first half second; the trades are scaled by five.
+Without refusals the trades of the pool fell to 0.
+
+| Clients | Peak | About 1.5x: all; trades | About 3x: all; trades |
+| --- | --- | --- | --- |
+| One connection each, key ordering, `CLIENT OVERLOAD REFUSE` | 100 | 88-110; 84-103 | 63-87; 58-82 |
+| The same without that command | 70-100 | 68-75; 45-54 | 76-89; 18-34 |
+| Pools of 64 that pipeline when they are exhausted | About 35 | 26-35; 10-18 | 28-35; 0-3 |
+
+**The goal of 90% at up to 10x, with refusals within 20 ms, is missed.** Three runs of `bench/gateway.py` on a starved 32-core host were too noisy to add anything, except that the goodput at 10x was below 30% in two.
+
+| What stands in the way | Evidence |
+| --- | --- |
+| A refusal is parsed and interpreted like any request | About 0.9 us for an operation, against 8-10 for a served one. At 10x refusals alone need the core. A scanner that only finds the end of a request would be needed |
+| Replies are in order, so a refusal waits for the admitted requests before it | Its median is 24-40 ms. A backlog of 3-6 ms gave 11-22 ms, and 63-71 at 2.5x |
+| Writes with tokens from stock libraries are all admitted | They leave the reads of a trade little |
+| The reads of a trade on three pooled connections are handled in different iterations | They often get different decisions, and 640 connections take about 10 ms of system calls for each round |
+| Several connections in the default ordering are limited by each other's conflicts | Their core is idle, so nothing is refused, and everything is late from about 28 on |
