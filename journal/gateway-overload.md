@@ -13,7 +13,7 @@ RESP makes refusing hard in three ways:
 
 ## Design
 
-Only a *multiplexed* connection can build an unbounded backlog of urgent requests. A pool's callers wait for their replies, so its backlog is at most its size. A connection counts as multiplexed
+Only a *multiplexed* connection can build an unbounded backlog of urgent requests. A pool's callers wait for their replies, so its backlog is at most its size. A connection with key ordering counts as multiplexed
 after four inputs of whole requests, each below 4 KiB, that arrived while earlier ones had no reply. It stops counting when its queue fills while its latency is still low: that is a bulk.
 
 An overload starts after four intervals of 10 ms in which the loop worked 90% of the time and most such requests were late. Slow nodes leave the loop idle, so they start none. The server then admits
@@ -33,19 +33,20 @@ One gateway core, 10 clients, single runs on a shared machine whose speed varied
 | A larger backlog, for fuller batches | It was slower. With 20,000 queued requests one took 25 us instead of 8-10, in cache misses |
 | Huge pages against those misses | 101 and 108, against 89 and 105. Within the noise |
 | Every connection with a full queue is a bulk | Ten stock connections at 1.5x filled theirs before the overload was found: 0 |
+| The same test for connections in the default ordering | An independent test sent one pipeline command by command, and got `-TRYAGAIN`, against the promise of 0.2.1. The two cannot be told apart, so such connections are never refused, and their overload still makes everything late |
 | Refusing stock tokens with `-UNKNOWN`, once refusing all else is not enough | 2 and then 0 at 3x, against 76-89 without such refusals |
 | [`BacklogMonitor`](admission.md#the-client), to spare a large closed loop | Not built. It needs 0.75 s, and it cannot count arrivals that wait in a socket. So multiplexed callers with over 100 ms of work in flight are refused, although their number is constant |
 
 ## Results
 
 One gateway core and ten clients, single runs on a shared machine. Thousands of operations per second that were on time, after the first half second; the trades are scaled by five.
-Without refusals the trades of the pool fell to 0.
+A pool without that command is not refused, and collapses as before.
 
 | Clients | Peak | About 1.5x: all; trades | About 3x: all; trades |
 | --- | --- | --- | --- |
 | One connection each, key ordering, `CLIENT OVERLOAD REFUSE` | 100 | 88-110; 84-103 | 63-87; 58-82 |
 | The same without that command | 70-100 | 68-75; 45-54 | 76-89; 18-34 |
-| Pools of 64 that pipeline when they are exhausted | About 35 | 26-35; 10-18 | 28-35; 0-3 |
+| Pools of 64 that pipeline when they are exhausted, `CLIENT OVERLOAD REFUSE` | About 35 | 16-24; 2-7 | 13-15; 0-1 |
 
 **The goal of 90% at up to 10x, with refusals within 20 ms, is missed.** Three runs of `bench/gateway.py` on a starved 32-core host were too noisy to add anything, except that the goodput at 10x was below 30% in two.
 

@@ -32,8 +32,10 @@ bool ConnectionShedder::IsMultiplexed() const {
                                server_.runtime.GetTime() >= bulk_end_time_);
 }
 
-void ConnectionShedder::BeginInput(bool prefers_refusals) {
-  prefers_refusals_ = prefers_refusals;
+void ConnectionShedder::BeginInput(const SessionState& session) {
+  prefers_refusals_ = session.prefers_refusals;
+  // In the default ordering, the same input may be one pipeline that is sent command by command.
+  if (session.ordering != Ordering::kKey) unprompted_count_ = 0;
   input_delay_ = server_.runtime.GetInputDelay();
   if (queue_.empty()) latency_ = Duration::zero();
   if (!IsMultiplexed()) return;

@@ -18,7 +18,7 @@ class ConnectionShedder {
 
   // These enclose the tasks of one Connection::Handler::OnData, which get one decision.
   // `is_unprompted`: the input consists of whole requests, and earlier ones have no reply yet.
-  void BeginInput(bool prefers_refusals);
+  void BeginInput(const SessionState& session);
   void EndInput(bool is_unprompted, size_t input_bytes);
 
   // If one of these returns true, the task gets GetRefusalReply(), and has no other effect.

@@ -85,7 +85,7 @@ size_t Session::OnData(std::string_view input) {
   if (is_input_finished_) return input_bytes;
   ConnectionShedder& shedder = pipeline_.shedder();
   const bool is_unprompted = !pipeline_.empty() && IsBetweenRequests();
-  shedder.BeginInput(state_.prefers_refusals);
+  shedder.BeginInput(state_);
   const ParseEnd end = backlog_.empty() ? ParseCommands(input) : ParseEnd::kOutputFull;
   shedder.EndInput(is_unprompted && IsBetweenRequests(), input_bytes);
   if (end == ParseEnd::kOutputFull && state_.role != Role::kNone) {

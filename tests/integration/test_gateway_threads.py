@@ -13,9 +13,10 @@ from harness import LOOPBACK, fetch_path, wait_until
 from resp_support import RespConnection, encode_command
 
 CONNECTION_COUNT = 6
-# It costs the gateway far more time than its sender.
-COSTLY_COMMAND = ("INFO", "none")
-BATCH_SIZE = 2000
+# The input that waits in the sockets saturates the gateway for many of its balancing intervals,
+# so the tests do not depend on how often the senders run.
+COSTLY_COMMAND = b"INFO none\r\n"
+BATCH_SIZE = 30_000
 
 
 def read_metric(port: int, name: str) -> int:
@@ -39,7 +40,7 @@ def connect(port: int, ca_file: str | None = None) -> RespConnection:
 def saturate_gateway(connections: list[RespConnection], prefix: str) -> Iterator[list[int]]:
     """Increments a key on each connection, in order. The list gets their counts at the end."""
     is_done = threading.Event()
-    filler = encode_command(*COSTLY_COMMAND) * BATCH_SIZE
+    filler = COSTLY_COMMAND * BATCH_SIZE
     filler_reply = b"$0\r\n\r\n" * BATCH_SIZE
 
     def increment_key(index: int) -> int:
@@ -82,9 +83,10 @@ def test_moved_connections_keep_their_state_and_share_limits(
     gateway = start_gateway_process(
         shared_cluster, *flags, f"--max-resp-connections={CONNECTION_COUNT + 1}"
     )
-    observer, *connections = (
-        exit_stack.enter_context(connect(base_port)) for _ in range(CONNECTION_COUNT + 1)
-    )
+    observer = exit_stack.enter_context(connect(base_port))
+    # The fixture's probe of the port counts until the gateway has seen it close.
+    wait_until(lambda: b"connected_clients:1\r" in observer.run_command("INFO", "clients"))
+    connections = [exit_stack.enter_context(connect(base_port)) for _ in range(CONNECTION_COUNT)]
     for index, connection in enumerate(connections):
         assert connection.run_command("CLIENT", "SETNAME", f"name{index}") == "OK"
     assert count_threads(observer) == 1

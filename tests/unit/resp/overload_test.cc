@@ -61,16 +61,24 @@ TEST_F(OverloadTest, RefusesOnlyTheRequestsOfMultiplexedConnections) {
   EXPECT_EQ(DescribeCalls(), "a b");
 }
 
-TEST_F(OverloadTest, TakesAConnectionThatDoesNotWaitForRepliesForMultiplexed) {
+TEST_F(OverloadTest, SparesAPipelineThatIsSentCommandByCommand) {
+  for (int index = 0; index < 10; ++index) Send("GET a\r\n");
+  while (!core_.calls.empty()) CommitCall();
+  EXPECT_EQ(SendInOverload("GET b\r\n"), "");
+  EXPECT_EQ(DescribeCalls(), "b");
+}
+
+TEST_F(OverloadTest, TakesAKeyOrderedConnectionThatDoesNotWaitForMultiplexed) {
+  Send("CLIENT ORDERING KEY\r\n");
   for (int index = 0; index < 5; ++index) Send("GET a\r\n");
-  CommitCall();
-  CommitCall();
+  while (!core_.calls.empty()) CommitCall();
   EXPECT_EQ(SendInOverload("GET a\r\nPING\r\nSET b 1\r\nTXN.RUN token SET c 1\r\n"),
             "-TRYAGAIN\r\n+PONG\r\n-TRYAGAIN\r\n");
   EXPECT_EQ(DescribeCalls(), "c");
 }
 
 TEST_F(OverloadTest, SparesALongPipeline) {
+  Send("CLIENT ORDERING KEY\r\n");
   for (int index = 0; index < 5; ++index) Send("GET a\r\n");
   std::string commands;
   for (int index = 0; index < 2100; ++index) commands += "GET a\r\n";
