@@ -1,7 +1,7 @@
 // A route names two to four members in up to nine fields. Its *shape* is the route without its
 // numbers, and with each member replaced by the ordinal of its first occurrence. A delta has few
 // shapes. The format is a MapDelta whose routes are the shapes, the distinct members, and one
-// sequence of numbers: for each route its shape, bucket, version, epoch, members and base.
+// string of numbers: for each route its shape, bucket, version, epoch, members and base.
 #include "agent/packed_routes.h"
 
 #include <algorithm>
@@ -41,15 +41,16 @@ uint64_t DecodeDifference(uint64_t number, uint64_t previous) {
 
 class NumberReader {
  public:
-  explicit NumberReader(const std::vector<uint64_t>& numbers) : numbers_(numbers) {}
+  explicit NumberReader(std::string_view numbers) : numbers_(numbers) {}
 
-  bool has_more() const { return is_valid_ && index_ < numbers_.size(); }
+  bool has_more() const { return is_valid_ && !numbers_.empty(); }
   bool is_valid() const { return is_valid_; }
   void Invalidate() { is_valid_ = false; }
 
   uint64_t ReadNumber() {
-    is_valid_ = has_more();
-    return is_valid_ ? numbers_[index_++] : 0;
+    uint64_t number = 0;
+    is_valid_ = is_valid_ && numbers_.Read(number);
+    return number;
   }
   template <typename T>
   T ReadElement(const std::vector<T>& elements) {
@@ -59,8 +60,7 @@ class NumberReader {
   }
 
  private:
-  const std::vector<uint64_t>& numbers_;
-  size_t index_ = 0;
+  Decoder numbers_;
   bool is_valid_ = true;
 };
 
@@ -70,7 +70,8 @@ std::string PackWholeRoutes(const MapDelta& delta) {
   MapDelta header{delta.cluster_id, delta.bucket_count, delta.base_version, delta.version,
                   delta.nodes};
   std::vector<Member> members;
-  std::vector<uint64_t> numbers;
+  ByteBuffer numbers;  // As a vector they would exceed the decoder's limit on elements.
+  Encoder encoder(numbers);
   absl::flat_hash_map<std::string, size_t> shape_indexes;
   absl::flat_hash_map<std::pair<NodeId, Incarnation>, size_t> member_indexes;
   ByteBuffer key;
@@ -97,29 +98,27 @@ std::string PackWholeRoutes(const MapDelta& delta) {
         shape_indexes.try_emplace(absl::string_view(key.data(), key.size()), header.routes.size());
     key.Consume(key.size());
     if (is_new_shape) header.routes.push_back(shape);
-    numbers.insert(numbers.end(),
-                   {shape_entry->second, EncodeDifference(route.bucket, previous.bucket),
-                    EncodeDifference(route.version, previous.version), route.epoch});
+    encoder.Write(shape_entry->second, EncodeDifference(route.bucket, previous.bucket),
+                  EncodeDifference(route.version, previous.version), route.epoch);
     for (const Member& member : route_members) {
       const auto [entry, is_new] =
           member_indexes.try_emplace({member.node, member.incarnation}, members.size());
       if (is_new) members.push_back(member);
-      numbers.push_back(entry->second);
+      encoder.Write(entry->second);
     }
     if (shape.has_base()) {
       const Base& base = route.base;
-      numbers.insert(numbers.end(),
-                     {base.position.marker_epoch, base.position.index, base.first_epoch});
+      encoder.Write(base.position.marker_epoch, base.position.index, base.first_epoch);
     }
     previous = route;
   }
-  return EncodeToString(header, members, numbers);
+  return EncodeToString(header, members, numbers.view());
 }
 
 std::optional<MapDelta> UnpackWholeRoutes(std::string_view input) {
   MapDelta delta;
   std::vector<Member> members;
-  std::vector<uint64_t> numbers;
+  std::string_view numbers;
   if (!Decode(input, delta, members, numbers)) return std::nullopt;
   const std::vector<Route> shapes = std::exchange(delta.routes, {});
   NumberReader reader(numbers);

@@ -127,7 +127,7 @@ struct NodeInfo {
   // These two are encoded separately; see incarnation_tags.h.
   uint32_t incarnation_tag = 0;
   std::vector<uint32_t> replaced_tags;  // Of earlier processes that may still run.
-  std::string zone;  // Optional, and known only to controllers and nodes. See EncodeZones.
+  std::string zone;  // Optional, and known only to controllers and nodes. See EncodeMapDelta.
   PAIRKV_FIELDS(node, version, incarnation, is_up, address, host)
   bool operator==(const NodeInfo&) const = default;
 };

@@ -61,6 +61,12 @@ TEST(PackedRoutesTest, RandomRoutesRoundTrip) {
   EXPECT_EQ(UnpackWholeRoutes(PackWholeRoutes(delta)).value().routes, delta.routes);
 }
 
+TEST(PackedRoutesTest, LargestMapRoundTrips) {
+  MapDelta delta = MakeFailoverDelta(200);
+  delta.routes.resize(kMaxBucketCount, delta.routes.front());
+  EXPECT_TRUE(UnpackWholeRoutes(PackWholeRoutes(delta)).value().routes == delta.routes);
+}
+
 TEST(PackedRoutesTest, MalformedInputIsRefused) {
   const std::vector<Member> members{{5, 1}};
   const auto unpack = [&](NodeId ordinal, const std::vector<uint64_t>& numbers) {
