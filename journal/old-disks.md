@@ -82,3 +82,10 @@ rule, none of 3,000. The hot path is unchanged: the cost is two syncs at a start
 A rollback below the file system restores the change time too, and is then the first run exactly. So
 is, after a crash, damage to the last batch or an in-place edit of the segments alone.
 docs/guarantees.md lists the conditions, and the runbook has the operator mark such a disk.
+
+## The random seeds lost sight of copied files
+
+After scripts and segmentation offload had shifted every seed, none of the first 3,000 caught `trust_copied_files`. The synced end in `/dev/shm`
+reveals a copy on half of the simulated nodes, and the stored log position reveals most copies that are older than a second, so the planted bug was
+nearly always masked. The fault now clears the synced end in three restores of four, as a reboot does, and as often takes a copy younger than 200 ms.
+4 of 3,000 seeds then catch the bug. The seed count and the checks are unchanged.
