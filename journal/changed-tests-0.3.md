@@ -93,3 +93,29 @@ A second model-labelled review read the changes from b55440b to eb4ab06. The tes
 
 Six other tests were deleted with the unreleased changes that were undone: moves by memory, restarts without a drain, and one round for a bucket
 with only the token. The review found no loss or wrong answer in eb4ab06. Only the client enforces its rule, and no released client breaks it.
+
+## Third review
+
+A model's review of the changes from 2d7e2cf to a7bef6b. The model wrote none of them, and built and ran nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The overload scenarios of the second review | They have the loads, durations and bounds that its table names. Both expected failures are assertions | Stricter |
+| `OpenLoopScenario`, against 0.2.1 | 4 s of overload instead of 6 s (9 s with 60 clients), and 0.5 s of checked recovery instead of 1 s. Like most of the ports, it starts with 500 ms of light load. `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` has only its bound on late commits there | Still looser than 0.2.1 |
+| `StalledOwnersLeaveAShareToTheOthers`, `ABatchAndTheWindowShareOneChargedCopyOfAnEntry` | 50% for one owner; a lower bound of 1x | Restored; the second is stricter |
+| `SlowClientCommitsOnAHotKey` | Eight start times, which include the earlier one. Each must commit all fast updates. The expected failure needs its symptom in any one | As strict on the product. It notices a partial fix later, and still has no lower bound on slow commits |
+| `test_commands_at_their_limits_abort_no_node_and_lose_no_key` | 16 script cases changed the seeded order. Since 43b29e3 they follow the others, which have their earlier order | As strict. **Its file failed twice on a loaded machine**, once with `-UNKNOWN` for the 16 MiB command, and passed twice alone. The cause is unknown |
+| `ReadReceiptScenario`, against 07a6e6a, which added it | Two cases and one assertion left with the request message, the format gate and the load estimate. Both planted bugs remain | As strict for the new design. No scenario has a backup that ignores the flag |
+| `test_resp_hot_keys.py`, `ReadReservationScenario` | Deleted with the read reservations of RESP. The changelog and U8 record it | Deleted with the feature |
+| `tsan_cluster_suppressions.txt` | New: `race:regex_traits` | Slightly wider than its comment: it matches any such frame of `std::regex`. pairkv's only pattern is a local variable |
+| Random seeds, the backup check | Scripts in half of the seeds, and segmentation offload on three of four hosts, which change the run of every seed. Three more planted bugs and two more required counters | As strict; the seed counts and checks are unchanged |
+| `test_client_packages.py`, `test_bench.py`, `test_monitoring.py`, the alert rules, `GapReplayTest`, `HybridStreamTest`, `DatagramSocketTest`, `OverlappingWriteScenario`, the fuzz targets | Added cases, or a changed interface. Scripts have a bound of 2/3 under contention; other calls keep 3/4 | As strict or stricter |
+| `model`, `src/checker` | Unchanged | As strict |
+| `test_gateway_threads.py`, new | It must saturate the gateway's threads within 60 s. After this review its batches became 15 times larger | Less dependent on the senders' speed, but still on measured load |
+| `test_script_commands`, new | A preemption could make a gateway skip the syntax check that it expects | Fixed: the gateway counts CPU time |
+| `RestartedHoldersWithDifferentLogEndsNeedNoImage`, new | Since ee48ae2 its bucket has a 15th of the memory limit, instead of 1.5 MiB without a limit | Narrowed with the feature: smaller buckets send an image again |
+| The RESP `OverloadTest`, new | Only a key-ordered connection counts as multiplexed, and a new case has the default ordering | Changed with the feature |
+| `SlowLinkCopyScenario` | The expected failure at the lowest rate is an assertion | Stricter |
+| `PlacementTest`, `NodeScoreCausesTest` | Changed interfaces, added cases | As strict |
+
+No new test lacks an assertion.

@@ -15,14 +15,14 @@ The README and docs/known-issues.md have the effect of each row.
 | W11, 2.4 | A token without an issue time, or first sent before format 5 was active, is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
-| | **Crashes** | | | |
-| M2 | A node has much less memory than its partners, and they send it large writes faster than its disk syncs them | **open**; from the code, not reproduced. A send window assumes equal nodes | None | [memory-pool](memory-pool.md) |
 | | **Refusals and delays** | | | |
-| regression (C13) | Disks stall repeatedly at 80% load, or the capacity is below the load for 1-3 s | **open** | `RecoversFromAColdStartAtFullLoad`, `LossOfCapacityForThreeSecondsCausesNoRefusal` | [overload-limits](bugs/bug-overload-limits.md) |
-| new | An overload exceeds the CPU time of a gateway; all connections are reset; an overload has just begun | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
-| new | 1,000 clients offer 200,000 ops/s to eight nodes whose cost is 44-48 us/op; goodput falls to 82,000-105,000 | seen at d76caa8; eb4ab06 kept 209,000-220,000 of 300,000 | None | [read-receipts](read-receipts.md#measurements), [reference-run](reference-run.md) |
-| new | Single stalls of 130-200 ms without a fault make up to 1.7% of a 10 s run's trades late | **open**, not traced | None | [reference-run](reference-run.md#the-late-trades-at-100000-opss) |
-| new | 60 clients overload a cluster whose disks stall: the read share is 0.703 against a bound of 0.7, and 0.693 with read receipts, which are therefore reverted | **open** | `SlowMinorityScenario.StopsRefusingAfterAnOverload/2` | [read-receipts](read-receipts.md#a-marginal-overload-test) |
+| regression | The load is 10-20% above the capacity: 175,000-220,000 of 300,000 ops/s are on time, against a peak of 250,000 or more | **open**; the first controller kept 215,000-234,000 | None | [reference-run](reference-run.md#just-above-the-capacity) |
+| new | An overload has just begun; a cold start; all connections are reset; votes queue at a saturated hot home, as at 20,000 scripted trades per second on one key | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
+| new | A gateway's cores are saturated by connections in the default ordering, which it may not refuse; or ten such multiplexed connections carry over 28,000 ops/s | **open** | None | [gateway-overload](gateway-overload.md) |
+| new | A fault hits busy nodes (0.23-0.27% late); a pause with fewer than three awaiting partners is found 40-100 ms late; returning buckets stall up to 0.7 s after a partition | **open**; two fixes are reverted | None | [failover-bytes](failover-bytes.md) |
+| new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown. With etcd's leader, a zone's loss stalls 0.9 s on 200 nodes | **open** | None | [time-breakdown](time-breakdown.md) |
+| new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
+| new | The end of the first compaction slows commits by 70% for 30 s; a restart takes 6-13 s for each GB | **open** | None | [sync-path](sync-path.md) |
 | new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 32nd of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
 | R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
@@ -34,7 +34,6 @@ The README and docs/known-issues.md have the effect of each row.
 | 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
 | new | One node has much less memory than the others | attempted and undone: the moves used the failover reserve | None | [zones](zones.md) |
 | new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bugs/bug-move-outrun-by-writes.md) |
-| new | A copy starts on a link of 20 Mbit/s or less | partly fixed | `SourceOfAMoveKeepsItsBucket` | [drain-excludes-source](bugs/bug-drain-excludes-source.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bugs/bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bugs/bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bugs/bug-u8-native-hot-keys.md) |
 | 3.10 | A client with a round trip above 50 ms updates a hot key | reduced; shown only in simulation | `SlowClientCommitsOnAHotKey` | [retry-hops](retry-hops.md) |
@@ -247,7 +246,12 @@ None of these has an expected-failure test.
   controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
 - Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
-  [most overload tests are milder](changed-tests-0.3.md#second-review) than those of 0.2.1, which breaks the rule for fault tests.
+  [`OpenLoopScenario` is shorter](changed-tests-0.3.md#third-review) than in 0.2.1, and one workload has no port. That breaks the rule for fault tests.
+- `test_command_limits.py` failed twice with three workers on two to four cores, once with `-UNKNOWN` for the command of 16 MiB. That is not traced.
+- `ClosedLoopScenario.IsNeverRefused/3` and `/5`, and `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves`, have so little margin that two useful changes are reverted
+  (ed5647d and 83e8d8a). `test_gateway_threads.py` needs a gateway that it can saturate.
+- Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
+- One unexplained disk stall of 188 ms. The other stalls of 50-200 ms [coincided with the host's steal time](sync-path.md).
 - `bench --valkey` has no `--overwrite` guard, and `bench` checks only 20,000 existing keys. `etcdutl` and real etcd 3.5 were never run.
 - `RareStallsOfEveryNodeDelayNoFailover` passes, but exceeds its 130 ms by up to 2 ms with 2 of 16 other seeds ([zones](zones.md)).
 - Not tried on real processes: 3.7 and 3.16. [Unchanged limits](documented-limits.md): 4.1, 4.3, 4.4, 5.1, 5.4, 5.5,
