@@ -119,3 +119,6 @@ A model's review of the changes from 2d7e2cf to a7bef6b. The model wrote none of
 | `PlacementTest`, `NodeScoreCausesTest` | Changed interfaces, added cases | As strict |
 
 No new test lacks an assertion.
+
+After this review `OpenLoopScenario` got the durations of 0.2.1 again. Goodput and recovery hold, but in the added seconds the slowest call of two cases
+takes 207 and 265 ms. That one bound is an expected failure there. Nobody else has read that change, nor the one to the [fault that restores copies](old-disks.md#the-random-seeds-lost-sight-of-copied-files).

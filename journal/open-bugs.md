@@ -17,6 +17,7 @@ The README and docs/known-issues.md have the effect of each row.
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | | **Refusals and delays** | | | |
 | regression | The load is 10-20% above the capacity: 175,000-220,000 of 300,000 ops/s are on time, against a peak of 250,000 or more | **open**; the first controller kept 215,000-234,000 | None | [reference-run](reference-run.md#just-above-the-capacity) |
+| new | In a long overload, single admitted calls take 207-265 ms, against a bound of 125 | **open**, not traced | `OpenLoopScenario`, cases 2 and 5 | [changed-tests](changed-tests-0.3.md#third-review) |
 | new | An overload has just begun; a cold start; all connections are reset; votes queue at a saturated hot home, as at 20,000 scripted trades per second on one key | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | A gateway's cores are saturated by connections in the default ordering, which it may not refuse; or ten such multiplexed connections carry over 28,000 ops/s | **open** | None | [gateway-overload](gateway-overload.md) |
 | new | A fault hits busy nodes (0.23-0.27% late); a pause with fewer than three awaiting partners is found 40-100 ms late; returning buckets stall up to 0.7 s after a partition | **open**; two fixes are reverted | None | [failover-bytes](failover-bytes.md) |
@@ -246,7 +247,7 @@ None of these has an expected-failure test.
   controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
 - Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
-  [`OpenLoopScenario` is shorter](changed-tests-0.3.md#third-review) than in 0.2.1, and one workload has no port. That breaks the rule for fault tests.
+  [one overload workload of 0.2.1](changed-tests-0.3.md#third-review) has no port. That breaks the rule for fault tests.
 - `test_command_limits.py` failed twice with three workers on two to four cores, once with `-UNKNOWN` for the command of 16 MiB. That is not traced.
 - `ClosedLoopScenario.IsNeverRefused/3` and `/5`, and `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves`, have so little margin that two useful changes are reverted
   (ed5647d and 83e8d8a). `test_gateway_threads.py` needs a gateway that it can saturate.

@@ -383,17 +383,16 @@ Callback Faults::RestorePair(SimProgram& target) {
   std::vector<std::pair<SimProgram*, SimStorage::Files>> copies = {
       {&target, target.storage->files()}, {&partner, std::move(partner_files)}};
   const Duration max_age = random_.DrawBool(0.75) ? milliseconds(200) : seconds(2);
-  ScheduleStep(random_.DrawDuration(milliseconds(1), max_age),
-               [this, copies = std::move(copies)] {
-                 // Without a reboot, the synced end also reveals the copy.
-                 const bool has_rebooted = random_.DrawBool(0.75);
-                 for (const auto& [node, files] : copies) {
-                   cluster_.KillProgram(*node);
-                   node->storage->RestoreFiles(files);
-                   if (has_rebooted && node->synced_end) node->synced_end.emplace();
-                   cluster_.StartProgram(*node);
-                 }
-               });
+  ScheduleStep(random_.DrawDuration(milliseconds(1), max_age), [this, copies = std::move(copies)] {
+    // Without a reboot, the synced end also reveals the copy.
+    const bool has_rebooted = random_.DrawBool(0.75);
+    for (const auto& [node, files] : copies) {
+      cluster_.KillProgram(*node);
+      node->storage->RestoreFiles(files);
+      if (has_rebooted && node->synced_end) node->synced_end.emplace();
+      cluster_.StartProgram(*node);
+    }
+  });
   return DoNothing;
 }
 

@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -164,6 +165,7 @@ TEST_F(OverloadScenario, CapacityIsTight) {
 struct Overload {
   size_t client_count = 0;
   double load = 0;
+  bool has_slow_calls = false;  // A known issue.
 };
 
 class OpenLoopScenario : public OverloadScenario, public testing::WithParamInterface<Overload> {};
@@ -174,26 +176,35 @@ TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
   const Totals& after_onset = RunLoad(300ms, GetParam().load);
   const Totals& early = RunLoad(2s, GetParam().load);
   const Totals& steady = RunLoad(1s, GetParam().load);
+  const Totals& sustained = RunLoad(GetParam().client_count > 1 ? 5s : 2s, GetParam().load);
   RunLoad(1s, 0.6);
-  const Totals& recovered = RunLoad(500ms, 0.6);
+  const Totals& recovered = RunLoad(1s, 0.6);
   Drain();
   EXPECT_GT(onset.GetTradeShare(), 0.5);
   EXPECT_GT(after_onset.GetReadShare(), 0.8);
   EXPECT_GT(after_onset.GetTradeShare(), 0.8);
-  for (const Totals* totals : {&early, &steady}) {
+  for (const Totals* totals : {&early, &steady, &sustained}) {
     EXPECT_GT(totals->GetReadShare(), 0.9);
     EXPECT_GT(totals->GetTradeShare(), 0.9);
   }
-  EXPECT_LT(steady.slow_failure_count, 0.02 * steady.failed_count);
+  for (const Totals* totals : {&steady, &sustained}) {
+    EXPECT_LT(totals->slow_failure_count, 0.02 * totals->failed_count);
+    EXPECT_LT(totals->late_count, (totals->read_count + totals->trade_count) / 100);
+  }
   EXPECT_LT(steady.max_latency, 125ms);
-  EXPECT_LT(steady.late_count, (steady.read_count + steady.trade_count) / 100);
   EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
   ExpectNoFailover();
+  if (GetParam().has_slow_calls) {
+    ExpectKnownIssue(sustained.max_latency >= 125ms, "a long overload has a few slow calls");
+  } else {
+    EXPECT_LT(sustained.max_latency, 125ms);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
-                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5},
-                                         Overload{60, 3}, Overload{60, 10}, Overload{200, 3}));
+                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5, true},
+                                         Overload{60, 3}, Overload{60, 10},
+                                         Overload{200, 3, true}));
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
   ConnectClients(60);
