@@ -121,4 +121,6 @@ A model's review of the changes from 2d7e2cf to a7bef6b. The model wrote none of
 No new test lacks an assertion.
 
 After this review `OpenLoopScenario` got the durations of 0.2.1 again. Goodput and recovery hold, but in the added seconds the slowest call of two cases
-takes 207 and 265 ms. That one bound is an expected failure there. Nobody else has read that change, nor the one to the [fault that restores copies](old-disks.md#the-random-seeds-lost-sight-of-copied-files).
+takes 207 and 265 ms. That one bound is an expected failure there, with a ceiling of 300 ms, so those cases are still looser than in 0.2.1.
+Another model read that change, and the one to the [fault that restores copies](old-disks.md#the-random-seeds-lost-sight-of-copied-files). The fault is stricter for its planted bug, and
+has every earlier case, but an old copy without a reboot is now 6% of its runs instead of 90%. A shift of the seeds can still lose that bug, with a chance of about 2%.

@@ -20,7 +20,7 @@ The README and docs/known-issues.md have the effect of each row.
 | new | In a long overload, single admitted calls take 207-265 ms, against a bound of 125 | **open**, not traced | `OpenLoopScenario`, cases 2 and 5 | [changed-tests](changed-tests-0.3.md#third-review) |
 | new | An overload has just begun; a cold start; all connections are reset; votes queue at a saturated hot home, as at 20,000 scripted trades per second on one key | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | A gateway's cores are saturated by connections in the default ordering, which it may not refuse; or ten such multiplexed connections carry over 28,000 ops/s | **open** | None | [gateway-overload](gateway-overload.md) |
-| new | A fault hits busy nodes (0.23-0.27% late); a pause with fewer than three awaiting partners is found 40-100 ms late; returning buckets stall up to 0.7 s after a partition | **open**; two fixes are reverted | None | [failover-bytes](failover-bytes.md) |
+| new | A fault hits busy nodes (0.23-0.27% late on five nodes at 65,000-70,000 ops/s, and [32-51%](reference-run.md#with-faults) on eight at 200,000); a pause with fewer than three awaiting partners is found 40-100 ms late; returning buckets stall up to 0.7 s after a partition | **open**; two fixes are reverted | None | [failover-bytes](failover-bytes.md) |
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown. With etcd's leader, a zone's loss stalls 0.9 s on 200 nodes | **open** | None | [time-breakdown](time-breakdown.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
 | new | The end of the first compaction slows commits by 70% for 30 s; a restart takes 6-13 s for each GB | **open** | None | [sync-path](sync-path.md) |
@@ -252,6 +252,7 @@ None of these has an expected-failure test.
 - `ClosedLoopScenario.IsNeverRefused/3` and `/5`, and `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves`, have so little margin that two useful changes are reverted
   (ed5647d and 83e8d8a). `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
+- A gateway's pool throughput was 8,000 ops/s against 0.2.1's 20,000 on a starved host, and equal on another ([gateway-cpu](gateway-cpu.md)). Later runs gave 25,000-34,000, without 0.2.1 beside them.
 - One unexplained disk stall of 188 ms. The other stalls of 50-200 ms [coincided with the host's steal time](sync-path.md).
 - `bench --valkey` has no `--overwrite` guard, and `bench` checks only 20,000 existing keys. `etcdutl` and real etcd 3.5 were never run.
 - `RareStallsOfEveryNodeDelayNoFailover` passes, but exceeds its 130 ms by up to 2 ms with 2 of 16 other seeds ([zones](zones.md)).

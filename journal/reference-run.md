@@ -1,4 +1,6 @@
-# The reference run after credits and without pacing
+# The reference run
+
+## After credits, and without pacing
 
 Eight pinned nodes, 4M accounts, 1,000 clients on 100 threads, versioned trades, 10 s for each rate, on a 32-core
 virtual machine that ran nothing else. 8d9099d and eb4ab06 ran alternately, three times each. Every audit was exact.
@@ -17,7 +19,7 @@ virtual machine that ran nothing else. 8d9099d and eb4ab06 ran alternately, thre
 The goal is 300,000 ops/s with a trade p99 within 10 ms. That limit holds to about 100,000 at best, and the capacity is about 215,000.
 A busy node now spins, so the CPU time of an operation at 30,000 ops/s rose from 80-90 to 251-268 us.
 
-## The late trades at 100,000 ops/s
+### The late trades at 100,000 ops/s
 My guess was that a stall starts a credit limit, which then holds calls back. So I ran the same program alternately with a
 build whose limit never starts, three times each, with one phase at 30,000 and two at 100,000 ops/s.
 
@@ -30,8 +32,79 @@ The guess was wrong, or at least not the whole cause. Both late phases had one s
 and no failover. A slow sync of the shared disk would look like that, but it was not traced, and 8d9099d had no such stall in its
 three runs. Next: record the longest sync of each phase.
 
-## Where the time goes
+### Where the time went
 At saturation an operation costs 36-39 us of a node's core, and the goal allows 27 with slack to spare. `sendmmsg` takes 36% of the
 core, nearly half of it to wake clients, and the [user code's profile](node-profile.md) is flat. So neither side alone can reach the goal.
 Not started: fewer packets for each trade, GSO and GRO, passes over a batch, and the CPU time of clients and gateways.
-[Read receipts](read-receipts.md) are built, and wait for a margin in one overload test.
+
+## After client polling, offload and read receipts
+
+2d7e2cf, which has the code of eb4ab06, and e2f5059 ran alternately, three times each. The host was quiet except in the first run of 2d7e2cf. Every audit was exact.
+Each change's own gain is in [client-wakeups](client-wakeups.md), [sync-path](sync-path.md) and [instruction-count](instruction-count.md).
+
+| Offered ops/s | Program | Read p50, ms | Trade p50, ms | Trade p99, ms | Late trades | Goodput, thousands |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30,000 | 2d7e2cf | 0.39, 0.34, 0.40 | 1.43, 1.23, 1.44 | 103, 2.3, 6.7 | 1.0%, 0, 0 | 30 |
+| | e2f5059 | 0.28, 0.27, 0.28 | 1.20, 1.17, 1.30 | 2.4, 5.3, 22 | 0, 0, 0.11% | 30 |
+| 100,000 | 2d7e2cf | 3.4, 1.6, 2.4 | 6.0, 3.0, 4.3 | 16, 6.0, 22 | 0 | 100 |
+| | e2f5059 | 0.81, 0.71, 0.78 | 2.4, 2.8, 2.4 | 4.8, 9.0, 4.7 | 0 | 100 |
+| 150,000 | 2d7e2cf | 6.1, 4.3, 3.5 | 10, 8.3, 7.4 | 23, 16, 15 | 0.0003%, 0, 0 | 150 |
+| | e2f5059 | 1.5, 1.5, 1.3 | 3.8, 3.7, 3.6 | 8.1, 7.1, 7.2 | 0 | 150 |
+| 200,000 | 2d7e2cf | 12, 7.2, 7.9 | 23, 15, 16 | 154, 37, 39 | 1.3%, 0.50%, 0.01% | 198, 199, 200 |
+| | e2f5059 | 1.9, 1.4, 1.7 | 4.7, 4.4, 4.6 | **11.5, 8.6, 9.5** | 0 | 200 |
+| 250,000 | 2d7e2cf | 30, 40, 39 | 54, 459, 573 | 2,500 | 39%, 63%, 66% | 162, 132, 127 |
+| | e2f5059 | 3.2, 2.4, 1.9 | 12, 7.6, 6.5 | 55, 17, 15 | 0.11%, 0, 0 | 250 |
+| 300,000 | 2d7e2cf | 28, 16, 29 | 50, 40, 60 | 2,500 | 30%, 31%, 36% | 218, 234, 215 |
+| | e2f5059 | 25, 33, 26 | 139, 92, 96 | 2,500 | **53%, 49%, 49%** | **179, 175, 183** |
+
+8d9099d and 5755095 then ran the same way on a busy host, whose virtual CPUs waited 37-405 s in each run. That mostly shows in the tails.
+
+| Offered ops/s | Program | Read p50, ms | Trade p50, ms | Trade p99, ms | Late trades | Goodput, thousands |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30,000 | 8d9099d | 6.5, 7.4, 6.0 | 10, 11, 9.8 | 53, 301, 30 | 0.01%, 12%, 0 | 30, 28, 30 |
+| | 5755095 | 0.32, 0.31, 0.31 | 1.4, 1.4, 1.2 | 54, 9.8, 5.5 | 0.11%, 0, 0 | 30 |
+| 100,000 | 8d9099d | 8.3, 7.9, 7.2 | 12, 12, 11 | 424, 272, 22 | 7.6%, 4.6%, 0 | 95, 97, 100 |
+| | 5755095 | 0.92, 1.0, 0.76 | 2.7, 2.9, 2.3 | 7.2, 356, 4.7 | 0, 3.4%, 0 | 100, 98, 100 |
+| 200,000 | 8d9099d | 54, 128, 47 | 94, 391, 129 | 1,100-2,500 | 49%, 95%, 73% | 108, 69, 161 |
+| | 5755095 | 2.1, 1.8, 2.0 | 5.8, 4.4, 5.0 | 26, 29, 103 | 0, 0.43%, 1.0% | 200, 199, 199 |
+| 300,000 | 8d9099d | 237, 35, 138 | 676, 61, 418 | 2,500 | 60%, 38%, 99.7% | 130, 191, 71 |
+| | 5755095 | 20, 28, 5.6 | 54, 78, 25 | 1,800-2,500 | 34%, 46%, 29% | 219, 187, 252 |
+
+### Where the time goes
+
+The profile is of 2d7e2cf at 190,000 ops/s, from 3 s of samples on two node cores. The [full-size job](time-breakdown.md) has its own table.
+
+| | Limit | 2d7e2cf | e2f5059 |
+| --- | --- | --- | --- |
+| Node CPU for each operation at saturation | 12 us, for 2.6 datagrams in and 2.0 out; the goal allows 27 | 32-37 us | 28-29 us, or 2.4 times the limit |
+| A read at 190,000-200,000: typical; slowest 1% | 0.12 ms, the prototype's without load | 7.7; 23 ms | 1.4-1.9 ms; not recorded |
+| A trade | 0.8 ms, likewise | 14; 36 ms | 4.4-4.7; 8.6-11.5 ms |
+| A node's core | | 52% user code, 17% waking clients, 15% other sends, 5.5% receives, 5% TCP, 2% disk, 0% idle | Not profiled again; [waking clients](client-wakeups.md) fell to 2% |
+| The eight nodes | Equal | User time 42-49%, steal 3-6%: no straggler | |
+| The disk | One queue for all | 352 MB/s, 4,100 flushes/s, 82% busy | |
+| The load | 22 cores | 73% busy, with 16 points of steal | 17-18 cores at 250,000 |
+
+### Just above the capacity
+
+The goodput has a dip. It is higher at 450,000 offered than at 275,000 or 300,000, so the nodes could carry more than they do. Three runs each, alternately, with and
+without the [bound on the sustained rate](admission.md), bf401ad. The host was moderately busy.
+
+| Goodput, thousands, at | 225,000 | 275,000 | 300,000 | 450,000 |
+| --- | --- | --- | --- | --- |
+| 79e7f01 | 225, 224, 225 | 202, 191, 250 | 200, 196, 220 | 256, 273, 280 |
+| With the bound | 225 | 258, 275, 267 | 158, 195, 166 | 280, 261, 286 |
+
+The bound moves the dip and does not remove it, so it stays reverted. My guess, not tested: near the capacity few calls are refused, and the admitted ones wait in the clients' credit queues until they are late.
+
+### With faults
+
+5755095 at 200,000 ops/s for 60 s, with a kill, a pause, a partition and an empty disk, three runs on the busy host: **51%, 39% and 32% of the trades were late**, against a goal
+of 0.01% at 300,000. Seven nodes then carry the load and rebuild 4,096 buckets, which probably takes them into that dip; the generators also lagged by 16-124 ms. The kill, which came
+first, cost 16,000-343,000 late trades, and each later fault 181,000-389,000. It was not profiled.
+
+### What stands in the way
+
+1. The dip. It turns a small loss of capacity into a third of the trades, and so decides the result with faults.
+2. User code: 14.7 us for each operation, over 800 functions. A profile-guided build saves 7-13% of it, and fewer events for each trade would save more.
+3. Client datagrams: about 10 us for each operation. None has been removed.
+4. The load generator, which would need most of its 22 cores at 300,000.

@@ -195,6 +195,7 @@ TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
   EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
   ExpectNoFailover();
   if (GetParam().has_slow_calls) {
+    EXPECT_LT(sustained.max_latency, 300ms);
     ExpectKnownIssue(sustained.max_latency >= 125ms, "a long overload has a few slow calls");
   } else {
     EXPECT_LT(sustained.max_latency, 125ms);
