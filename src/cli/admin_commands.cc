@@ -3,9 +3,9 @@
 
 #include "cli/admin_session.h"
 #include "cli/commands.h"
-#include "cli/maintenance.h"
 #include "cluster/local_cluster.h"
 #include "cluster/status_macros.h"
+#include "common/label.h"
 #include "monitoring/status_format.h"
 
 namespace pairkv {
@@ -14,7 +14,9 @@ namespace {
 struct AdminFlags {
   ConnectionOptions connection;
   NodeId node = kNoNode;
+  std::string host;
   std::string zone;
+  bool is_until_restart = false;
   std::vector<BucketId> buckets;
   bool recover_all = false;
   bool allow_down_nodes = false;
@@ -29,55 +31,82 @@ absl::Status PrintSuccess(const AdminFlags& flags, const std::string& message) {
   return absl::OkStatus();
 }
 
-absl::Status DetachDrainFromRestart(const AdminFlags& flags) {
-  const std::string& directory = flags.connection.directory;
-  return directory.empty() ? absl::OkStatus() : RemoveDrainMarker(directory, flags.node);
+std::string DescribeSelection(const AdminFlags& flags) {
+  if (flags.node != kNoNode) return fmt::format("node {}", flags.node);
+  return flags.host.empty() ? "zone " + flags.zone : "host " + flags.host;
+}
+
+// Returns at least one node.
+absl::StatusOr<std::vector<NodeId>> SelectNodes(const AdminFlags& flags, AdminSession& session) {
+  if (flags.node != kNoNode) return std::vector{flags.node};
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  std::vector<NodeId> nodes;
+  for (const NodeSummary& node : status.nodes) {
+    if (flags.host.empty() ? AreLabelsEqual(node.zone, flags.zone)
+                           : AreLabelsEqual(node.host, flags.host)) {
+      nodes.push_back(node.node);
+    }
+  }
+  if (nodes.empty()) return absl::NotFoundError("no node is in " + DescribeSelection(flags));
+  return nodes;
+}
+
+absl::StatusOr<AdminSession> ConnectForSelection(const AdminFlags& flags) {
+  const std::array selectors = {flags.node != kNoNode, !flags.host.empty(), !flags.zone.empty()};
+  if (std::ranges::count(selectors, true) != 1) {
+    return absl::InvalidArgumentError("expected one of ID, --host and --zone");
+  }
+  return AdminSession::Connect(flags.connection);
 }
 
 absl::Status RunDrain(const AdminFlags& flags) {
-  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  PAIRKV_TRY(DetachDrainFromRestart(flags));
-  PAIRKV_TRY(session.DrainNode(flags.node, flags.GetTimeout()));
-  return PrintSuccess(flags, fmt::format("node {} is drained", flags.node));
+  PAIRKV_TRY_VALUE(session, ConnectForSelection(flags));
+  PAIRKV_TRY_VALUE(nodes, SelectNodes(flags, session));
+  PAIRKV_TRY(session.RunOnNodes(
+      flags.is_until_restart ? &AdminClient::DrainNodeUntilRestart : &AdminClient::DrainNode,
+      nodes));
+  PAIRKV_TRY(session.WaitUntilDrained(nodes, flags.GetTimeout()));
+  return PrintSuccess(flags, DescribeSelection(flags) + " is drained");
 }
 
 absl::Status RunUndrain(const AdminFlags& flags) {
-  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, flags.node));
-  PAIRKV_TRY(DetachDrainFromRestart(flags));
-  return PrintSuccess(flags, fmt::format("node {} takes buckets again", flags.node));
+  PAIRKV_TRY_VALUE(session, ConnectForSelection(flags));
+  PAIRKV_TRY_VALUE(nodes, SelectNodes(flags, session));
+  PAIRKV_TRY(session.RunOnNodes(&AdminClient::UndrainNode, nodes));
+  return PrintSuccess(flags, DescribeSelection(flags) + " takes buckets again");
 }
 
-absl::Status RunRemove(const AdminFlags& flags) {
-  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
+absl::Status RemoveNode(const std::string& directory, AdminSession& session, NodeId node) {
   std::optional<LocalCluster> local_cluster;
   bool is_running_locally = false;
-  if (!flags.connection.directory.empty()) {
-    PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(flags.connection.directory));
+  if (!directory.empty()) {
+    PAIRKV_TRY_VALUE(cluster, LocalCluster::Open(directory));
     // The node may belong to another host's directory.
-    if (const auto record = cluster.manifest().FindRecord(ProcessKind::kNode, flags.node);
-        record.ok()) {
+    if (const auto record = cluster.manifest().FindRecord(ProcessKind::kNode, node); record.ok()) {
       is_running_locally = IsProcessRunning((*record)->identity);
       local_cluster = std::move(cluster);
     }
   }
-  PAIRKV_TRY(session.CheckDownNodeStopped(flags.node, is_running_locally));
-  PAIRKV_TRY(session.Run(&AdminClient::RemoveNode, flags.node));
-  if (local_cluster) PAIRKV_TRY(local_cluster->ForgetNode(flags.node));
-  return PrintSuccess(flags, fmt::format("node {} is removed", flags.node));
+  PAIRKV_TRY(session.CheckDownNodeStopped(node, is_running_locally));
+  PAIRKV_TRY(session.Run(&AdminClient::RemoveNode, node));
+  return local_cluster ? local_cluster->ForgetNode(node) : absl::OkStatus();
+}
+
+absl::Status RunRemove(const AdminFlags& flags) {
+  PAIRKV_TRY_VALUE(session, ConnectForSelection(flags));
+  PAIRKV_TRY_VALUE(nodes, SelectNodes(flags, session));
+  for (const NodeId node : nodes) PAIRKV_TRY(RemoveNode(flags.connection.directory, session, node));
+  return PrintSuccess(flags, DescribeSelection(flags) + " is removed");
 }
 
 absl::Status RunSafeToStop(const AdminFlags& flags) {
-  if ((flags.node == kNoNode) == flags.zone.empty()) {
-    return absl::InvalidArgumentError("expected either ID or --zone");
-  }
-  PAIRKV_TRY_VALUE(session, AdminSession::Connect(flags.connection));
-  if (!flags.zone.empty()) {
-    PAIRKV_TRY(session.CheckZoneSafeToStop(flags.zone));
-    return PrintSuccess(flags, fmt::format("zone {} is safe to stop", flags.zone));
-  }
-  PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, flags.node));
-  return PrintSuccess(flags, fmt::format("node {} is safe to stop", flags.node));
+  PAIRKV_TRY_VALUE(session, ConnectForSelection(flags));
+  PAIRKV_TRY_VALUE(nodes, SelectNodes(flags, session));
+  const AdminSession::Command check =
+      flags.host.empty() ? &AdminClient::CheckSafeToStop : &AdminClient::CheckHostSafeToStop;
+  PAIRKV_TRY(flags.zone.empty() ? session.Run(check, nodes.front())
+                                : session.CheckZoneSafeToStop(flags.zone));
+  return PrintSuccess(flags, DescribeSelection(flags) + " is safe to stop");
 }
 
 absl::Status RunWaitBalanced(const AdminFlags& flags) {
@@ -143,17 +172,19 @@ void AddAdminCommands(CLI::App& app, int& exit_code) {
     }
     return std::pair{&command, &flags};
   };
+  const auto drain =
+      add_command("drain", "Move every bucket off nodes, and wait for that", RunDrain);
   for (const auto& [command, flags] :
-       {add_command("drain", "Move every bucket off a node, and wait for that", RunDrain),
-        add_command("undrain", "Let a drained node take buckets again", RunUndrain),
-        add_command("remove", "Retire a drained or failed node and its ID", RunRemove)}) {
-    command->add_option("ID", flags->node, "The node")->required()->default_str("");
+       {drain, add_command("undrain", "Let drained nodes take buckets again", RunUndrain),
+        add_command("remove", "Retire drained or failed nodes and their IDs", RunRemove),
+        add_command("safe-to-stop", "Exit with 0 if the buckets of the nodes can fail over",
+                    RunSafeToStop)}) {
+    command->add_option("ID", flags->node, "The node")->default_str("");
+    command->add_option("--host", flags->host, "Instead, all nodes with this host label");
+    command->add_option("--zone", flags->zone, "Instead, all nodes of this zone");
   }
-  const auto [check, check_flags] =
-      add_command("safe-to-stop", "Exit with 0 if the buckets of a node or a zone can fail over",
-                  RunSafeToStop);
-  check->add_option("ID", check_flags->node, "The node")->default_str("");
-  check->add_option("--zone", check_flags->zone, "All nodes of this zone at once");
+  drain.first->add_flag("--until-restart", drain.second->is_until_restart,
+                        "The drain of a node ends when its next process registers");
   const auto [wait, wait_flags] = add_command(
       "wait-balanced", "Wait until every node is up, all buckets serve and no move is left",
       RunWaitBalanced);

@@ -66,18 +66,25 @@ absl::Status AdminSession::Confirm(Confirmation kind) {
   return probe_.Await<absl::Status>([&](auto done) { admin_->Confirm(kind, std::move(done)); });
 }
 
-absl::Status AdminSession::DrainNode(NodeId node, Duration timeout) {
-  PAIRKV_TRY(Run(&AdminClient::DrainNode, node));
+absl::Status AdminSession::RunOnNodes(Command command, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) PAIRKV_TRY(Run(command, node));
+  return absl::OkStatus();
+}
+
+absl::Status AdminSession::WaitUntilDrained(const std::vector<NodeId>& nodes, Duration timeout) {
   return RetryUntilReady(timeout, [&]() -> absl::Status {
     PAIRKV_TRY_VALUE(status, GetStatus());
-    const NodeSummary* summary = FindNodeSummary(status, node);
-    if (summary == nullptr) return absl::NotFoundError(fmt::format("there is no node {}", node));
-    if (summary->state == NodeState::kDrained) return absl::OkStatus();
-    const std::string message =
-        fmt::format("node {} is {}, and holds {} buckets", node, GetNodeStateName(summary->state),
-                    summary->primary_count + summary->backup_count);
-    return summary->state == NodeState::kDraining ? absl::UnavailableError(message)
-                                                  : absl::AbortedError(message);
+    for (const NodeId node : nodes) {
+      const NodeSummary* summary = FindNodeSummary(status, node);
+      if (summary == nullptr) return absl::NotFoundError(fmt::format("there is no node {}", node));
+      if (summary->state == NodeState::kDrained) continue;
+      const std::string message =
+          fmt::format("node {} is {}, and holds {} buckets", node, GetNodeStateName(summary->state),
+                      summary->primary_count + summary->backup_count);
+      return summary->state == NodeState::kDraining ? absl::UnavailableError(message)
+                                                    : absl::AbortedError(message);
+    }
+    return absl::OkStatus();
   });
 }
 

@@ -20,13 +20,15 @@ class AdminSession {
   absl::StatusOr<ClusterStatus> GetStatus();
   // Runs `command` on the node or bucket `id`.
   absl::Status Run(Command command, uint32_t id);
+  // Stops at the first failure.
+  absl::Status RunOnNodes(Command command, const std::vector<NodeId>& nodes);
 
   // Succeeds if every bucket would serve without the nodes of `zone`.
   absl::Status CheckZoneSafeToStop(const std::string& zone);
   absl::Status Confirm(Confirmation kind);
 
-  // Starts a drain, and waits until `node` holds no bucket. After a timeout the drain continues.
-  absl::Status DrainNode(NodeId node, Duration timeout);
+  // Waits until `nodes`, which are draining, hold no bucket. After a timeout the drain continues.
+  absl::Status WaitUntilDrained(const std::vector<NodeId>& nodes, Duration timeout);
   // Fails if the controller reports `node` as down, but it is a member of a bucket and its process
   // exists: at its address, or on this machine if `is_running_locally`.
   absl::Status CheckDownNodeStopped(NodeId node, bool is_running_locally);

@@ -222,8 +222,8 @@ void AddClusterCommands(CLI::App& app, int& exit_code) {
   add.app.add_option("--host-label", add.flags.host_label, "By default a label of its own");
   add.AddTimeout(start_help);
 
-  const Subcommand restart =
-      add_command("restart", "Restart the controllers and nodes, one at a time", RunRestart);
+  const Subcommand restart = add_command(
+      "restart", "Restart the controllers, then one zone or host at a time", RunRestart);
   restart.flags.timeout_seconds = 3600;
   restart.AddTimeout("How long to wait for each step");
   add_command("reload", "Make the controllers, nodes and gateways reread their password files",

@@ -3,16 +3,17 @@
 #include <fmt/core.h>
 #include <httplib.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "absl/cleanup/cleanup.h"
 #include "cli/admin_session.h"
 #include "cluster/endpoints.h"
 #include "cluster/files.h"
 #include "cluster/readiness.h"
 #include "cluster/security_options.h"
 #include "cluster/status_macros.h"
+#include "common/label.h"
 #include "runtime/tls.h"
 
 namespace pairkv {
@@ -69,61 +70,91 @@ absl::Status RestartController(LocalCluster& cluster, uint32_t id, const NodeSet
   return absl::OkStatus();
 }
 
-// It exists while the drain of `node` belongs to a rolling restart. Without it, the next restart
-// would take that drain for the operator's own.
-std::filesystem::path GetDrainMarkerPath(const std::filesystem::path& directory, NodeId node) {
-  return directory / fmt::format("node-{}.restarting", node);
-}
-
-absl::Status CancelOwnDrain(const LocalCluster& cluster, AdminSession& session, NodeId node) {
-  const std::filesystem::path path = GetDrainMarkerPath(cluster.directory(), node);
-  std::error_code error;
-  if (!exists(path, error)) return ConvertFileError(error, "read", path);
-  PAIRKV_TRY(session.Run(&AdminClient::UndrainNode, node));
-  return RemoveDrainMarker(cluster.directory(), node);
-}
-
-absl::Status ReplaceNodeProcess(LocalCluster& cluster, NodeId node, Duration timeout) {
-  PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
-  PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
-  return cluster.WaitForNode(node, timeout);
+absl::Status ReplaceNodeProcesses(LocalCluster& cluster, const std::vector<NodeId>& nodes,
+                                  Duration timeout) {
+  for (const NodeId node : nodes) {
+    PAIRKV_TRY(cluster.Stop(ProcessKind::kNode, node));
+    PAIRKV_TRY(cluster.Start(ProcessKind::kNode, node));
+  }
+  for (const NodeId node : nodes) PAIRKV_TRY(cluster.WaitForNode(node, timeout));
+  return absl::OkStatus();
 }
 
 // A node whose drain had finished may have been stopped, or may still be stopping.
 absl::Status FinishInterruptedRestarts(LocalCluster& cluster, AdminSession& session,
                                        Duration timeout) {
   for (const NodeSummary& node : session.GetStatus().value_or(ClusterStatus{}).nodes) {
-    std::error_code error;
-    if (node.state == NodeState::kRemoved ||
-        !exists(GetDrainMarkerPath(cluster.directory(), node.node), error)) {
+    if (node.state == NodeState::kRemoved || !node.is_drained_until_restart ||
+        !cluster.manifest().FindRecord(ProcessKind::kNode, node.node).ok()) {
       continue;
     }
-    if (node.state == NodeState::kDown || node.state == NodeState::kDrained) {
-      PAIRKV_TRY(ReplaceNodeProcess(cluster, node.node, timeout));
+    if (node.state != NodeState::kDraining) {
+      PAIRKV_TRY(ReplaceNodeProcesses(cluster, {node.node}, timeout));
     }
-    PAIRKV_TRY(CancelOwnDrain(cluster, session, node.node));
+    PAIRKV_TRY(session.Run(&AdminClient::CancelDrainUntilRestart, node.node));
   }
   return absl::OkStatus();
 }
 
-absl::Status RestartNode(LocalCluster& cluster, NodeId node, const NodeSet& ignored_nodes,
-                         Duration timeout) {
+// Groups the running nodes of `manifest` by zone, or else by host, if a drain of one such group
+// leaves two others for the pairs.
+std::vector<std::vector<NodeId>> GroupNodes(const ClusterManifest& manifest,
+                                            const ClusterStatus& status) {
+  const auto has_three_labels = [&](std::string NodeSummary::*label) {
+    std::set<std::string> labels;
+    for (const NodeSummary& node : status.nodes) {
+      if (node.state != NodeState::kUp || (node.*label).empty()) continue;
+      labels.insert(NormalizeLabel(node.*label));
+    }
+    return labels.size() >= 3;
+  };
+  const bool groups_zones = has_three_labels(&NodeSummary::zone);
+  const bool groups_hosts = has_three_labels(&NodeSummary::host);
+  std::vector<std::vector<NodeId>> groups;
+  std::map<std::string, size_t> group_indexes;
+  for (const ProcessRecord& record : manifest.nodes) {
+    if (!IsProcessRunning(record.identity)) continue;
+    std::string name = fmt::format("node {}", record.id);
+    if (const NodeSummary* node = FindNodeSummary(status, record.id)) {
+      if (groups_hosts) name = "host " + NormalizeLabel(node->host);
+      if (groups_zones && !node->zone.empty()) name = "zone " + NormalizeLabel(node->zone);
+    }
+    const auto [entry, is_new] = group_indexes.try_emplace(name, groups.size());
+    if (is_new) groups.emplace_back();
+    groups[entry->second].push_back(record.id);
+  }
+  return groups;
+}
+
+absl::Status RestartNodes(LocalCluster& cluster, const std::vector<NodeId>& nodes,
+                          NodeSet ignored_nodes, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY_VALUE(status, session.GetStatus());
-  const NodeSummary* summary = FindNodeSummary(status, node);
-  const bool was_in_service = summary != nullptr && summary->state == NodeState::kUp;
-  absl::Cleanup cancel_drain = [&] { CancelOwnDrain(cluster, session, node).IgnoreError(); };
-  if (was_in_service) {
-    PAIRKV_TRY(WriteTextFile(GetDrainMarkerPath(cluster.directory(), node), ""));
-    PAIRKV_TRY(session.DrainNode(node, timeout));
+  std::vector<NodeId> serving_nodes;
+  for (const NodeId node : nodes) {
+    ignored_nodes.erase(node);
+    const NodeSummary* summary = FindNodeSummary(status, node);
+    if (summary != nullptr && summary->state == NodeState::kUp) serving_nodes.push_back(node);
   }
-  PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
-  PAIRKV_TRY(ReplaceNodeProcess(cluster, node, timeout));
-  PAIRKV_TRY(CancelOwnDrain(cluster, session, node));
-  std::move(cancel_drain).Cancel();
-  PAIRKV_TRY(session.WaitUntilBalanced(
-      timeout, [&](NodeId other) { return other != node && ignored_nodes.contains(other); }));
-  PrintProgress(fmt::format("node {} restarted", node));
+  const auto replace_processes = [&]() -> absl::Status {
+    PAIRKV_TRY(session.RunOnNodes(&AdminClient::DrainNodeUntilRestart, serving_nodes));
+    PAIRKV_TRY(session.WaitUntilDrained(serving_nodes, timeout));
+    // Any other node may still hold buckets, so those stop one at a time.
+    for (const NodeId node : nodes) {
+      if (std::ranges::count(serving_nodes, node) > 0) continue;
+      PAIRKV_TRY(session.Run(&AdminClient::CheckSafeToStop, node));
+      PAIRKV_TRY(ReplaceNodeProcesses(cluster, {node}, timeout));
+    }
+    PAIRKV_TRY(session.RunOnNodes(&AdminClient::CheckSafeToStop, serving_nodes));
+    return ReplaceNodeProcesses(cluster, serving_nodes, timeout);
+  };
+  absl::Status result = replace_processes();
+  // This also ends the drains on a controller of 0.2.1, which takes them for plain ones.
+  result.Update(session.RunOnNodes(&AdminClient::CancelDrainUntilRestart, serving_nodes));
+  PAIRKV_TRY(result);
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout,
+                                       [&](NodeId node) { return ignored_nodes.contains(node); }));
+  for (const NodeId node : nodes) PrintProgress(fmt::format("node {} restarted", node));
   return absl::OkStatus();
 }
 
@@ -184,13 +215,6 @@ absl::Status SetAsideDirectory(const std::filesystem::path& directory) {
 
 }  // namespace
 
-absl::Status RemoveDrainMarker(const std::filesystem::path& directory, NodeId node) {
-  const std::filesystem::path path = GetDrainMarkerPath(directory, node);
-  std::error_code error;
-  remove(path, error);
-  return ConvertFileError(error, "remove", path);
-}
-
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY(FinishInterruptedRestarts(cluster, session, timeout));
@@ -209,9 +233,9 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   for (const ProcessRecord& controller : manifest.controllers) {
     PAIRKV_TRY(RestartController(cluster, controller.id, ignored_nodes, timeout));
   }
-  for (const ProcessRecord& node : manifest.nodes) {
-    if (!IsProcessRunning(node.identity)) continue;
-    PAIRKV_TRY(RestartNode(cluster, node.id, ignored_nodes, timeout));
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  for (const std::vector<NodeId>& nodes : GroupNodes(manifest, status)) {
+    PAIRKV_TRY(RestartNodes(cluster, nodes, ignored_nodes, timeout));
   }
   return absl::OkStatus();
 }

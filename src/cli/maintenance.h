@@ -6,12 +6,9 @@
 
 namespace pairkv {
 
-// Restarts the controllers, then drains, restarts and undrains one node at a time. `timeout`
+// Restarts the controllers, then drains and restarts one zone, host or node at a time. `timeout`
 // applies to each step. Prints its progress.
 absl::Status RestartRolling(LocalCluster& cluster, Duration timeout);
-
-// After this, no rolling restart takes a drain of `node` for its own.
-absl::Status RemoveDrainMarker(const std::filesystem::path& directory, NodeId node);
 
 // Replaces the etcd member `id` with an empty one at the same address, which copies the state
 // from the others. They must have a quorum without it. Its old data directory is renamed.

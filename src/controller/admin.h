@@ -30,6 +30,7 @@ struct NodeSummary {
   std::string slow_reason;        // Empty unless the node is much slower than the others.
   std::vector<NodeId> cut_peers;  // The other ends of its cut links.
   std::string zone;
+  bool is_drained_until_restart = false;
 };
 
 struct ZoneSummary {
@@ -128,10 +129,16 @@ class AdminClient {
   // Starts moving every bucket off `node`, whose state becomes kDrained when none is left.
   virtual void DrainNode(NodeId node, CommandCallback done) = 0;
   virtual void UndrainNode(NodeId node, CommandCallback done) = 0;
+  // As DrainNode, but the drain ends when the next process of `node` registers. Neither of these
+  // two changes a drain by DrainNode.
+  virtual void DrainNodeUntilRestart(NodeId node, CommandCallback done) = 0;
+  virtual void CancelDrainUntilRestart(NodeId node, CommandCallback done) = 0;
   // Retires `node` and its ID for good. It must be drained, or down by all evidence.
   virtual void RemoveNode(NodeId node, CommandCallback done) = 0;
   // Succeeds if every bucket that `node` holds would fail over to other nodes when it stops.
   virtual void CheckSafeToStop(NodeId node, CommandCallback done) = 0;
+  // The same if all nodes with the host label of `node` stop together.
+  virtual void CheckHostSafeToStop(NodeId node, CommandCallback done) = 0;
   // Restarts a lost bucket from its best copy, or empty. Acknowledged writes may be lost. It is
   // refused while a node that may have a copy is neither up nor removed.
   virtual void ForceRecoverBucket(BucketId bucket, CommandCallback done) = 0;

@@ -100,11 +100,20 @@ class AdminClientImpl final : public AdminClient {
   void UndrainNode(NodeId node, CommandCallback done) override {
     StartCommand(AdminRequest::UNDRAIN_NODE, node, std::move(done));
   }
+  void DrainNodeUntilRestart(NodeId node, CommandCallback done) override {
+    StartCommand(AdminRequest::DRAIN_NODE, node, std::move(done), /*is_until_restart=*/true);
+  }
+  void CancelDrainUntilRestart(NodeId node, CommandCallback done) override {
+    StartCommand(AdminRequest::UNDRAIN_NODE, node, std::move(done), /*is_until_restart=*/true);
+  }
   void RemoveNode(NodeId node, CommandCallback done) override {
     StartCommand(AdminRequest::REMOVE_NODE, node, std::move(done));
   }
   void CheckSafeToStop(NodeId node, CommandCallback done) override {
     StartCommand(AdminRequest::CHECK_SAFE_TO_STOP, node, std::move(done));
+  }
+  void CheckHostSafeToStop(NodeId node, CommandCallback done) override {
+    StartCommand(AdminRequest::CHECK_HOST_SAFE_TO_STOP, node, std::move(done));
   }
   void ForceRecoverBucket(BucketId bucket, CommandCallback done) override {
     StartCommand(AdminRequest::FORCE_RECOVER_BUCKET, bucket, std::move(done));
@@ -120,10 +129,12 @@ class AdminClientImpl final : public AdminClient {
     std::vector<std::unique_ptr<Attempt>> attempts;
   };
 
-  void StartCommand(AdminRequest::Kind kind, uint32_t subject, CommandCallback done) {
+  void StartCommand(AdminRequest::Kind kind, uint32_t subject, CommandCallback done,
+                    bool is_until_restart = false) {
     AdminRequest request;
     request.set_kind(kind);
     request.set_subject(subject);
+    request.set_is_until_restart(is_until_restart);
     StartCall(request, [done = std::move(done)](absl::Status result, const auto&) mutable {
       done(std::move(result));
     });

@@ -171,22 +171,43 @@ absl::Status Leader::RunCommand(const AdminRequest& request) {
       if (record->is_removed()) {
         return absl::FailedPreconditionError(fmt::format("node {} was removed", node));
       }
+      if (request.is_until_restart() && record->is_draining() &&
+          record->drained_incarnation() == 0) {
+        return absl::OkStatus();
+      }
       control::NodeRecord changed_record = *record;
       changed_record.set_is_draining(request.kind() == AdminRequest::DRAIN_NODE);
+      changed_record.set_drained_incarnation(
+          changed_record.is_draining() && request.is_until_restart() ? view.nodes[node].incarnation
+                                                                     : 0);
       state_.SetRecord(changed_record);
       planner_.RequestFullScan();
       return absl::OkStatus();
     }
     case AdminRequest::REMOVE_NODE:
       return record->is_removed() ? absl::OkStatus() : RemoveNode(node, view);
-    case AdminRequest::CHECK_SAFE_TO_STOP: {
-      const absl::Status status = CheckSafeToStop(state_.map(), view, node);
-      return status.ok() ? planner_.CheckFailoverTargets(node, std::move(view)) : status;
+    case AdminRequest::CHECK_SAFE_TO_STOP:
+      return CheckNodesSafeToStop({node}, view);
+    case AdminRequest::CHECK_HOST_SAFE_TO_STOP: {
+      std::vector<NodeId> nodes = view.node_ids;
+      std::erase_if(nodes, [&](NodeId other) {
+        return view.GetSeparation(node, other) != Separation::kSameHost;
+      });
+      return CheckNodesSafeToStop(nodes, view);
     }
     default:
       return absl::InvalidArgumentError(
           fmt::format("command {} is unknown", static_cast<int>(request.kind())));
   }
+}
+
+absl::Status Leader::CheckNodesSafeToStop(const std::vector<NodeId>& nodes,
+                                          const ClusterView& view) {
+  for (const NodeId node : nodes) {
+    if (absl::Status status = CheckSafeToStop(state_.map(), view, node); !status.ok())
+      return status;
+  }
+  return planner_.CheckFailoverTargets(nodes, view);
 }
 
 absl::Status Leader::Confirm(uint32_t kind_number) {

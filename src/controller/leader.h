@@ -47,6 +47,7 @@ class Leader final : private Membership::Delegate {
   void UpdateState();
   void RunCommands();
   absl::Status RunCommand(const control::AdminRequest& request);
+  absl::Status CheckNodesSafeToStop(const std::vector<NodeId>& nodes, const ClusterView& view);
   absl::Status Confirm(uint32_t kind_number);
   // For a node that is unreachable while evictions are suspended.
   bool MayStillServe(NodeId node, const ClusterView& view) const;

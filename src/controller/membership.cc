@@ -498,6 +498,7 @@ void Membership::UpdateNode(NodeId node) {
     delegate_.OnMembershipChange();
   }
   PersistExclusion(info);
+  EndDrainAfterRestart(info);
   const auto entry = registrants_.find(node);
   if (entry == registrants_.end() || entry->second.disk.durable_incarnation() != info.incarnation) {
     return;
@@ -510,6 +511,16 @@ void Membership::UpdateNode(NodeId node) {
   // All nodes share the interval boundaries, so that their positions go into one swap.
   const int64_t interval = runtime_.GetTime() / kPositionInterval;
   if (std::exchange(entry->second.persisted_interval, interval) != interval) PersistPosition(node);
+}
+
+void Membership::EndDrainAfterRestart(const NodeInfo& info) {
+  const Incarnation drained_incarnation = state_.FindRecord(info.node)->drained_incarnation();
+  if (drained_incarnation == 0 || drained_incarnation == info.incarnation) return;
+  control::NodeRecord record = *state_.FindRecord(info.node);
+  record.set_is_draining(false);
+  record.set_drained_incarnation(0);
+  state_.SetRecord(record);
+  delegate_.OnMembershipChange();
 }
 
 void Membership::PersistExclusion(const NodeInfo& info) {

@@ -122,6 +122,7 @@ class Membership final : private FailureDetector::Delegate {
   void RecordStallResponder(SessionId session, const control::ToController& message);
   void RecordReports(NodeId node, Registrant& registrant, const control::ToController& message);
   void PersistPosition(NodeId node);
+  void EndDrainAfterRestart(const NodeInfo& info);
   void PersistExclusion(const NodeInfo& info);
   void UpdateNode(NodeId node);
 

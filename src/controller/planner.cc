@@ -462,16 +462,21 @@ void Planner::SetRoute(const Route& route) {
   state_.SetRoute(route);
 }
 
-absl::Status Planner::CheckFailoverTargets(NodeId node, ClusterView view) {
-  view.nodes[node].is_usable = false;
+absl::Status Planner::CheckFailoverTargets(const std::vector<NodeId>& nodes, ClusterView view) {
+  for (const NodeId node : nodes) view.nodes[node].is_usable = false;
   graph_.AddNodes(view.nodes.size());
   MeasureTransferLoads(view);
-  for (const auto& entry : graph_.GetVertex(node).partners) {
-    transfer_loads_[entry.first].is_source = true;
+  for (const NodeId node : nodes) {
+    for (const auto& entry : graph_.GetVertex(node).partners) {
+      transfer_loads_[entry.first].is_source = true;
+    }
   }
   MemoryLedger memory = memory_;
   for (Route route : state_.map().routes()) {
-    if (!route.IsHolder(node)) continue;
+    const auto holder =
+        std::ranges::find_if(nodes, [&](NodeId node) { return route.IsHolder(node); });
+    if (holder == nodes.end()) continue;
+    const NodeId node = *holder;
     const NodeId survivor = route.primary.node == node ? route.backup.node : route.primary.node;
     const auto target = ChooseRepairTarget(view, route, survivor, [&](NodeId candidate) {
       return view.nodes[candidate].is_responsive && !view.nodes[candidate].IsIsolated() &&

@@ -36,8 +36,8 @@ class Planner {
   void RequestFullScan() { needs_full_scan_ = true; }
   // Changes as many routes as fit into one delta.
   void Plan(const ClusterView& view, Time now);
-  // Succeeds if a failover of `node`, whose buckets serve, would find a target for each of them.
-  absl::Status CheckFailoverTargets(NodeId node, ClusterView view);
+  // Succeeds if a failover of `nodes`, whose buckets serve, would find a target for each bucket.
+  absl::Status CheckFailoverTargets(const std::vector<NodeId>& nodes, ClusterView view);
   absl::Status ForceRecoverBucket(BucketId bucket, const ClusterView& view, Time now);
 
   const PairGraph& graph() const { return graph_; }

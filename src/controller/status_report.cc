@@ -147,6 +147,8 @@ ClusterStatus SummarizeCluster(const ClusterState& state, const ClusterView& vie
     node.address = info.address;
     node.host = info.host;
     node.zone = info.zone;
+    const control::NodeRecord* record = state.FindRecord(info.node);
+    node.is_drained_until_restart = record != nullptr && record->drained_incarnation() != 0;
     node.partner_count = static_cast<uint32_t>(graph.GetDegree(info.node));
   }
   return status;
@@ -200,6 +202,7 @@ control::StatusReport EncodeStatus(const ClusterStatus& status) {
     entry.set_address(node.address);
     entry.set_host(node.host);
     entry.set_zone(node.zone);
+    entry.set_is_drained_until_restart(node.is_drained_until_restart);
     entry.set_primary_count(node.primary_count);
     entry.set_backup_count(node.backup_count);
     entry.set_partner_count(node.partner_count);
@@ -269,7 +272,8 @@ ClusterStatus DecodeStatus(const control::StatusReport& report) {
                             node.down_reason(),
                             node.slow_reason(),
                             {node.cut_peers().begin(), node.cut_peers().end()},
-                            node.zone()});
+                            node.zone(),
+                            node.is_drained_until_restart()});
   }
   for (const auto& zone : report.zones()) {
     status.zones.push_back({zone.name(), zone.node_count(), zone.up_node_count(),

@@ -5,28 +5,28 @@ import signal
 from harness import is_port_open, run_in_background, wait_until
 
 
+def list_states(cluster):
+    return [node["state"] for node in cluster.run_json("status", check=False)["nodes"]]
+
+
 def test_repeated_restart_ends_only_its_own_drain(start_cluster):
     cluster = start_cluster(node_count=3, bucket_count=8)
     cluster.run("admin", "drain", 2)
 
-    def list_states():
-        return [node["state"] for node in cluster.run_json("status", check=False)["nodes"]]
-
     # The drain of node 0 has no target, so it cannot finish.
     with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
-        wait_until(lambda: list_states()[0] == "draining")
+        wait_until(lambda: list_states(cluster)[0] == "draining")
     cluster.run("cluster", "add-node")
     cluster.run("cluster", "restart", "--timeout", 60)
-    assert list_states() == ["up", "up", "drained", "up"]
+    assert list_states(cluster) == ["up", "up", "drained", "up"]
 
 
 def test_repeated_restart_starts_the_node_that_has_stopped(start_cluster):
     cluster = start_cluster(node_count=2, bucket_count=8)
     with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
-        wait_until((cluster.directory / "node-0.restarting").exists)
+        wait_until(lambda: list_states(cluster)[0] == "draining")
     cluster.run("cluster", "add-node")
-    cluster.run("admin", "drain", 0)
-    (cluster.directory / "node-0.restarting").touch()  # The drain stands for the restart's own.
+    wait_until(lambda: list_states(cluster)[0] == "drained")
     cluster.signal_node(0, signal.SIGTERM)
     wait_until(lambda: not is_port_open(cluster.get_node(0)["port"]))
     cluster.run("cluster", "restart", "--timeout", 60)
@@ -35,7 +35,7 @@ def test_repeated_restart_starts_the_node_that_has_stopped(start_cluster):
 
 def test_restart_keeps_a_drain_from_after_an_undrain(start_cluster):
     cluster = start_cluster(bucket_count=8)
-    (cluster.directory / "node-0.restarting").touch()
+    cluster.run("admin", "drain", 0, "--until-restart")
     for command in ("undrain", "drain"):
         cluster.run("admin", command, 0)
     cluster.run("cluster", "stop-node", 0)
@@ -46,9 +46,23 @@ def test_restart_keeps_a_drain_from_after_an_undrain(start_cluster):
 def test_restart_keeps_a_drain_from_after_its_interruption(start_cluster):
     cluster = start_cluster(node_count=2, bucket_count=8)
     with run_in_background(cluster.binary, "cluster", "restart", "--dir", cluster.directory):
-        wait_until((cluster.directory / "node-0.restarting").exists)
+        wait_until(lambda: list_states(cluster)[0] == "draining")
     for _ in range(2):
         cluster.run("cluster", "add-node")
     cluster.run("admin", "drain", 0)
     cluster.run("cluster", "restart", "--timeout", 60)
     assert cluster.get_status()["nodes"][0]["state"] == "drained"
+
+
+def test_commands_select_a_zone_or_a_host(start_cluster):
+    cluster = start_cluster("--zones", 3, node_count=6, bucket_count=16)
+    host = cluster.get_status()["nodes"][0]["host"]
+    cluster.run("admin", "drain", "--zone", "zone-0", "--until-restart")
+    assert list_states(cluster)[::3] == ["drained", "drained"]
+    cluster.run("admin", "drain", "--host", host)
+    cluster.run("admin", "safe-to-stop", "--host", host)
+    cluster.run("cluster", "restart", "--timeout", 60)
+    assert list_states(cluster) == ["drained"] + ["up"] * 5
+    cluster.run("admin", "remove", "--host", host)
+    for selection, error in (["--host", host], "no node is in host"), ([], "expected one of"):
+        assert error in cluster.run("admin", "undrain", *selection, check=False).stderr

@@ -34,8 +34,8 @@ def test_safe_to_stop_refuses_a_zone_that_the_cluster_needs(start_cluster):
     for arguments, message in [
         (["--zone=zone-0"], "fewer than two hosts outside it"),
         (["--zone=zone-7"], "no node is in zone zone-7"),
-        (["--zone=zone-1", "1"], "either ID or --zone"),
-        ([], "either ID or --zone"),
+        (["--zone=zone-1", "1"], "one of ID, --host and --zone"),
+        ([], "one of ID, --host and --zone"),
     ]:
         result = cluster.run("admin", "safe-to-stop", *arguments, check=False)
         assert result.returncode != 0

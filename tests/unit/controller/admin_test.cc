@@ -25,6 +25,35 @@ absl::StatusOr<ClusterStatus> FetchStatus(ModelCluster& cluster, const std::stri
   return result.value();
 }
 
+TEST(AdminTest, RestartEndsOnlyADrainUntilRestart) {
+  const Method plain = &AdminClient::DrainNode;
+  const Method temporary = &AdminClient::DrainNodeUntilRestart;
+  const Method cancel = &AdminClient::CancelDrainUntilRestart;
+  for (const auto& [methods, expected_state] :
+       std::vector<std::pair<std::vector<Method>, NodeState>>{
+           {{temporary}, NodeState::kUp},
+           {{plain, temporary, cancel}, NodeState::kDrained},
+           {{temporary, plain}, NodeState::kDrained}}) {
+    ModelCluster cluster;
+    for (const Method method : methods) EXPECT_EQ(Call(cluster, method, 0), absl::StatusCode::kOk);
+    cluster.RunUntilEvacuated(0);
+    cluster.KillController(cluster.FindActiveController().value());
+    cluster.StartNode(0, cluster.KillNode(0));
+    cluster.RunUntil([&] { return cluster.nodes[0]->GetMember().incarnation == 2; });
+    cluster.RunUntilBalanced();
+    EXPECT_EQ(cluster.GetStatus().nodes[0].state, expected_state);
+  }
+}
+
+TEST(AdminTest, HostIsSafeToStopOnlyIfTwoOthersRemain) {
+  for (const uint32_t host_count : {2, 3}) {
+    ModelCluster cluster({.node_count = 2 * host_count, .nodes_per_host = 2});
+    EXPECT_EQ(Call(cluster, &AdminClient::CheckSafeToStop, 0), absl::StatusCode::kOk);
+    EXPECT_EQ(Call(cluster, &AdminClient::CheckHostSafeToStop, 0),
+              host_count == 3 ? absl::StatusCode::kOk : absl::StatusCode::kFailedPrecondition);
+  }
+}
+
 TEST(AdminTest, DrainsUndrainsAndRemovesNode) {
   ModelCluster cluster;
   EXPECT_EQ(Call(cluster, &AdminClient::RemoveNode, 0), absl::StatusCode::kFailedPrecondition);
