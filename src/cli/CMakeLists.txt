@@ -7,6 +7,7 @@ pairkv_add_program(pairkv
   pairkv_client
   pairkv_cluster
   pairkv_controller
+  pairkv_feed
   pairkv_monitoring
   pairkv_node
   pairkv_resp

@@ -76,6 +76,11 @@ enum class PlantedBug {
   kUnconfirmedScriptReply,  // A script without writes replies without a confirmation of its epoch.
   kInheritedDecisionOmitsWrites,  // A later primary of the home announces no deferred writes.
   kCutIgnoresDeferredWrites,      // A backup leaves out those of a prepared write.
+  kFeedOmitsRecord,               // A bucket leaves a change out of its change log.
+  kFeedReadsUncommitted,          // A primary sends the feed records that are not committed yet.
+  kFeedOrdersByTime,              // The feed's reader ignores the order of the buckets' logs.
+  kFeedPositionIsPrefix,  // Its position forgets the records that it delivered out of log order.
+  kFeedUnlocksReads,      // A write keeps its reads unlocked while the feed is on.
 };
 
 #ifdef PAIRKV_PLANTED_BUGS

@@ -67,6 +67,7 @@ void DataPlane::OnDurable() {
   replicator_.OnDurable();
   copy_receiver_.OnDurable();
   copy_sender_.OnDurable();
+  snapshot_server_.OnDurable();
 }
 
 bool DataPlane::OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) {

@@ -274,6 +274,7 @@ class NodeImpl final : public Node,
         {"log_bytes", log_->GetTotalBytes()},
         {"format_version", format_.active_version},
         {"map_version", map_.version()}};
+    AddFeedGauges(buckets_, runtime_, gauges);
     uint64_t& primary_count = gauges["primary_buckets"];
     uint64_t& backup_count = gauges["backup_buckets"];
     uint64_t& log_only_count = gauges["log_only_buckets"];

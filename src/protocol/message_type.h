@@ -59,6 +59,9 @@ enum class MessageType : uint8_t {
   kCutReply = 61,
   kPageRequest = 62,
   kSnapshotPage = 63,
+  // snapshot/feed_messages.h
+  kFeedRequest = 64,
+  kFeedReply = 65,
 };
 
 }  // namespace pairkv

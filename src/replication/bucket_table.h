@@ -26,6 +26,7 @@ class BucketTable {
   size_t live_bytes() const { return totals_.image_bytes; }
   size_t memory_bytes() const { return totals_.memory_bytes; }  // An estimate.
   size_t result_bytes() const { return totals_.result_bytes; }
+  size_t change_bytes() const { return totals_.changes.byte_count(); }
   size_t copy_count() const { return copy_count_; }
 
   // A Bucket stays at its address until it is dropped.
@@ -100,17 +101,20 @@ class BucketTable {
     size_t image_bytes = 0;
     size_t memory_bytes = 0;
     size_t result_bytes = 0;
+    MemoryAccount changes{pool};
 
     void AddState(const BucketState& state) {
       image_bytes += state.GetImageBytes();
       memory_bytes += state.GetMemoryBytes();
       result_bytes += state.results().byte_count();
+      if (state.change_log() != nullptr) changes.AddBytes(state.GetChangeBytes());
       pool.set_data_bytes(memory_bytes);
     }
     void SubtractState(const BucketState& state) {
       image_bytes -= state.GetImageBytes();
       memory_bytes -= state.GetMemoryBytes();
       result_bytes -= state.results().byte_count();
+      if (state.change_log() != nullptr) changes.RemoveBytes(state.GetChangeBytes());
       pool.set_data_bytes(memory_bytes);
     }
   };

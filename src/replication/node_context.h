@@ -37,6 +37,9 @@ struct NodeContext {
     return static_cast<uint64_t>(ToMilliseconds(runtime.GetTime() + node_time_offset));
   }
   uint64_t GetUnixTimeMs() const { return static_cast<uint64_t>(runtime.GetUnixTimeMs()); }
+  FeedTime GetFeedTime(const Bucket& bucket) const {
+    return {bucket.state.IsFeedOn() ? GetUnixTimeMs() : 0};
+  }
   void CountEvent(std::string_view name) const { runtime.counters().Increment(name); }
 
   // Returns 0 if the map lacks `node`.

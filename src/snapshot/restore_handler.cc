@@ -177,7 +177,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   }
   reply.code = AppendMissingRecords(context, bucket, request, *records, start_retention, mutations);
   if (reply.code == RestoreCode::kOk && !mutations.empty()) {
-    replicator.Append(bucket, WriteEntry{mutations.view()});
+    replicator.Append(
+        bucket, WriteEntry{.mutations = mutations.view(), .time = context.GetFeedTime(bucket)});
   }
   return reply;
 }

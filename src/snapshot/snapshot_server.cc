@@ -34,6 +34,10 @@ bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_v
     idle_timer_.Stop();
     idle_timer_.Start(kCutIdleTimeout);
   }
+  if (type == MessageType::kFeedRequest) {
+    return DecodeAndHandle<FeedRequest>(
+        payload, [&](const FeedRequest& request) { feed_server_.OnRequest(channel, request); });
+  }
   if (type == MessageType::kCutRequest) {
     return DecodeAndHandle<CutRequest>(
         payload, [&](const CutRequest& request) { return OnCutRequest(channel, request); });
@@ -50,6 +54,7 @@ bool SnapshotServer::OnMessage(Channel& channel, MessageType type, std::string_v
 
 void SnapshotServer::OnClose(Channel& channel, const absl::Status& /*reason*/) {
   if (&channel == cut_owner_) EndCut();
+  feed_server_.OnClose(channel);
   channels_.erase(&channel);
 }
 

@@ -1,4 +1,4 @@
-// Serves the channels of `pairkv backup create` on a node.
+// Serves the channels of `pairkv backup create` and `pairkv feed` on a node.
 #ifndef PAIRKV_SNAPSHOT_SNAPSHOT_SERVER_H_
 #define PAIRKV_SNAPSHOT_SNAPSHOT_SERVER_H_
 
@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "replication/copy_sender.h"
+#include "snapshot/feed_server.h"
 #include "snapshot/node_cut.h"
 
 namespace pairkv {
@@ -18,6 +19,7 @@ class SnapshotServer final : private Channel::Handler {
 
   // Takes over an accepted, open channel of ChannelKind::kSnapshot.
   void Adopt(std::unique_ptr<Channel> channel);
+  void OnDurable() { feed_server_.OnDurable(); }
 
  private:
   // The reply to CutStep::kRelease, while some of its buckets are not committed yet.
@@ -40,6 +42,7 @@ class SnapshotServer final : private Channel::Handler {
   Replicator& replicator_;
   CopySender& copy_sender_;
   std::map<Channel*, std::unique_ptr<Channel>> channels_;
+  FeedServer feed_server_{context_, replicator_};
   std::optional<NodeCut> cut_;
   Channel* cut_owner_ = nullptr;  // Null without `cut_`.
   uint64_t cut_generation_ = 0;   // Changes when a cut ends.

@@ -94,6 +94,12 @@ bool BucketState::Apply(std::string_view entry, ByteBuffer* undo_output, absl::C
     case EntryType::kDropUpload:
       is_valid = DecodeAndApply<DropUploadEntry>(fields);
       break;
+    case EntryType::kConfigureFeed:
+      is_valid = DecodeAndApply<ConfigureFeedEntry>(fields);
+      break;
+    case EntryType::kTrimChanges:
+      is_valid = DecodeAndApply<TrimChangesEntry>(fields);
+      break;
   }
   undo_ = UndoWriter();
   if (is_valid) ++position_.index;
@@ -158,6 +164,7 @@ bool BucketState::ApplyEntry(const MarkerEntry& entry) {
     position_.index = std::max(position_.index, LogIndex{entry.epoch} << kForcedIndexShift);
     results_.MarkIncompleteBefore(entry.epoch);
     UpdateMinVersion();
+    if (change_log_ != nullptr) StartChangeLog();
   }
   return true;
 }
@@ -172,7 +179,9 @@ void BucketState::UpdateMinVersion() {
 bool BucketState::ApplyEntry(WriteEntry& entry) {
   if (!AreValidMutations(entry.mutations, uploads_)) return false;
   const std::string_view results = entry.result ? entry.result->results : std::string_view();
-  ApplyMutations(entry.mutations, position_.index + 1, results);
+  ByteBuffer changes;
+  ApplyMutations(entry.mutations, position_.index + 1, results, changes);
+  if (IsFeedOn()) RecordWrite(entry, changes.view());
   if (entry.result) results_.Append(*entry.result);
   if (entry.decision) {
     const bool keeps_results = entry.decision->results_bucket.has_value();
@@ -188,8 +197,12 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const bool has_deferred_mutations = !entry.deferred_mutations.empty();
   if (has_deferred_mutations && !AreValidMutations(entry.deferred_mutations)) return false;
   if (entry.is_commit) {
-    ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, entry.time);
-    if (has_deferred_mutations) ApplyMutations(entry.deferred_mutations, prepared.index, {});
+    ByteBuffer changes;
+    ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, changes, entry.time);
+    if (has_deferred_mutations) {
+      ApplyMutations(entry.deferred_mutations, prepared.index, {}, changes);
+    }
+    if (IsFeedOn()) RecordCommit(prepared, changes.view());
   }
   if (entry.is_commit && (entry.attempt.is_one_round() || entry.attempt.is_recoverable)) {
     AddOutcome(
@@ -383,12 +396,14 @@ void BucketState::AddOutcome(CommitDecision decision, std::string_view results) 
 }
 
 void BucketState::ApplyMutations(std::string_view mutations, LogIndex version,
-                                 std::string_view results, const CommitTime& time) {
+                                 std::string_view results, ByteBuffer& changes,
+                                 const CommitTime& time) {
   VisitMutations(mutations, uploads_, [&](const Mutation& logged, UploadId upload_id) {
     if (logged.type == MutationType::kLock) return;
     const Mutation mutation = time.ResolveExpiry(logged);
     if (undo_.is_enabled()) undo_.AddInverse(table_, mutation);
     ApplyMutation(mutation, version, results);
+    if (IsFeedOn()) AppendChangedKey(mutation, changes);
     if (upload_id == 0) return;
     if (mutation.type == MutationType::kPut) {
       undo_.AddStep(undo::RestoreUploadFromKey{upload_id, mutation.key});
@@ -424,7 +439,11 @@ void BucketState::EncodeMetadata(Encoder& encoder) const {
   encoder.Write(position_);
   const std::vector<UploadEntry> uploads = uploads_.ListUploads();
   const bool has_locks = !IsPlanted(PlantedBug::kImageOmitsLocks);
-  encoder.Write(uploads.size() + (has_locks ? prepared_writes_.size() : 0));
+  encoder.Write(uploads.size() + (has_locks ? prepared_writes_.size() : 0) +
+                (change_log_ != nullptr ? 1 : 0));
+  if (change_log_ != nullptr) {
+    encoder.Write(kImageChangeLogIndex, change_log_->header, GetChangeBytes());
+  }
   for (const UploadEntry& upload : uploads) encoder.Write(kImageUploadIndex, upload);
   if (has_locks) {
     for (const auto& [attempt, prepared] : prepared_writes_) {
@@ -466,6 +485,7 @@ uint64_t BucketState::ComputeDigest() const {
   while (buffer.size() - metadata_bytes < GetImageResults().byte_count()) {
     buffer.Append(GetImageResults().GetBytes(buffer.size() - metadata_bytes));
   }
+  if (change_log_ != nullptr) encoder.Write(HashBytes(std::string(change_log_->bytes)));
   encoder.Write(started != nullptr ? started->Finish(table_) : TableDigest().Finish(table_));
   return HashBytes(buffer.view());
 }

@@ -140,8 +140,13 @@ class BucketState {
   const Outcomes& outcomes() const { return outcomes_; }
   const Locks& locks() const { return locks_; }
   const UploadSet& uploads() const { return uploads_; }
+  // Null until the feed is first turned on or off.
+  const ChangeLog* change_log() const { return change_log_.get(); }
+  bool IsFeedOn() const { return change_log_ != nullptr && change_log_->header.settings.is_on(); }
+  size_t GetChangeBytes() const { return change_log_ != nullptr ? change_log_->bytes.size() : 0; }
   size_t GetDataBytes() const { return table_.byte_count() + pending_bytes_; }
-  size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count(); }
+  size_t GetImageBytes() const { return GetDataBytes() + results_.byte_count() + GetChangeBytes(); }
+  // Without the change log, which must not take the memory for new keys.
   size_t GetMemoryBytes() const {
     return table_.memory_byte_count() + pending_bytes_ + results_.byte_count();
   }
@@ -186,6 +191,8 @@ class BucketState {
 
   // In an image, a prepared write with this index is an UploadEntry instead.
   static constexpr LogIndex kImageUploadIndex = 0;
+  // With this one, it is a ChangeLog::Header and the size of the records, which end the image.
+  static constexpr LogIndex kImageChangeLogIndex = UINT64_MAX;
 
   template <typename Entry>
   bool DecodeAndApply(std::string_view fields);
@@ -196,6 +203,8 @@ class BucketState {
   bool ApplyEntry(const TrimResultsEntry& entry);
   bool ApplyEntry(const UploadEntry& entry);
   bool ApplyEntry(const DropUploadEntry& entry);
+  bool ApplyEntry(const ConfigureFeedEntry& entry);
+  bool ApplyEntry(const TrimChangesEntry& entry);
   bool ApplyPrepare(std::string_view fields);
   // A prepared write outlives its epoch, so it gets the values of its uploads instead of
   // references.
@@ -214,6 +223,17 @@ class BucketState {
   bool RunUndoStep(const undo::TruncateUpload& step);
   bool RunUndoStep(const undo::RestoreUpload& step);
   bool RunUndoStep(const undo::RestoreUploadFromKey& step);
+  bool RunUndoStep(const undo::TruncateChanges& step);
+  bool RunUndoStep(const undo::RestoreOldestChanges& step);
+
+  // These require a change log. The current entry begins the new one of StartChangeLog.
+  void StartChangeLog();
+  void DropChanges(size_t byte_count);
+  // Appends `mutation`, which has just been applied, in the form of FeedPart::mutations.
+  void AppendChangedKey(Mutation mutation, ByteBuffer& changes) const;
+  void RecordWrite(const WriteEntry& entry, std::string_view changes);
+  void RecordCommit(const PreparedWrite& prepared, std::string_view changes);
+  void AppendChangeRecord(ChangeRecord record);
 
   // Returns null if `fields` are malformed.
   const PreparedWrite* AddPreparedWrite(std::string_view fields, LogIndex index);
@@ -221,8 +241,9 @@ class BucketState {
   // Returns false if another prepared write has a lock on `key` that excludes `mode`.
   bool AddLock(PreparedWrite& prepared, std::string_view key, LockMode mode);
   void AddOutcome(CommitDecision decision, std::string_view results);
+  // Fills `changes` if the feed is on.
   void ApplyMutations(std::string_view mutations, LogIndex version, std::string_view results,
-                      const CommitTime& time = {});
+                      ByteBuffer& changes, const CommitTime& time = {});
   void ApplyMutation(const Mutation& mutation, LogIndex version, std::string_view results);
   // Must be called before `key` changes.
   void NotifyScans(const Mutation& mutation);
@@ -235,6 +256,7 @@ class BucketState {
   mutable EncoderList encoders_;
   mutable std::unique_ptr<TableDigest> table_digest_;  // From AdvanceDigest to ComputeDigest.
   std::unique_ptr<KeyObserver> key_observer_;
+  std::unique_ptr<ChangeLog> change_log_;
   UploadSet uploads_;
   ResultLog results_;
   Outcomes outcomes_;

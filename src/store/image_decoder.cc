@@ -47,6 +47,8 @@ bool ImageDecoder::DecodeItem(Decoder& decoder) {
     }
     case Section::kRecords:
       return hash_ != nullptr ? DecodeField(decoder) : DecodeRecord(decoder);
+    case Section::kChanges:
+      return DecodeChanges(decoder);
     case Section::kEnd:
     case Section::kMalformed:
       break;
@@ -60,6 +62,11 @@ bool ImageDecoder::DecodePreparedWrite(Decoder& decoder) {
   if (!decoder.Read(index)) return false;
   if (UploadEntry upload; index == BucketState::kImageUploadIndex) {
     return decoder.Read(upload) && (state_->uploads_.AddPart(upload) ? Advance(1) : Fail());
+  }
+  if (ChangeLog::Header header; index == BucketState::kImageChangeLogIndex) {
+    if (!decoder.Read(header, change_bytes_)) return false;
+    state_->change_log_ = std::make_unique<ChangeLog>(ChangeLog{header});
+    return Advance(1);
   }
   if (!decoder.Read(fields)) return false;
   return state_->AddPreparedWrite(fields, index) != nullptr ? Advance(1) : Fail();
@@ -98,6 +105,13 @@ bool ImageDecoder::DecodeRecord(Decoder& decoder) {
   return true;
 }
 
+bool ImageDecoder::DecodeChanges(Decoder& decoder) {
+  const std::string_view bytes = decoder.remaining().substr(0, remaining_size_);
+  state_->change_log_->bytes.Append(absl::string_view(bytes.data(), bytes.size()));
+  decoder = Decoder(decoder.remaining().substr(bytes.size()));
+  return !bytes.empty() && Advance(bytes.size());
+}
+
 bool ImageDecoder::DecodeField(Decoder& decoder) {
   if (remaining_field_count_ == 0) {
     hash_view_.hash = hash_.release();
@@ -123,7 +137,9 @@ bool ImageDecoder::StartSection(size_t size) {
 
 bool ImageDecoder::Advance(size_t size) {
   remaining_size_ -= size;
-  if (remaining_size_ == 0) section_ = static_cast<Section>(static_cast<int>(section_) + 1);
+  if (remaining_size_ != 0) return true;
+  if (section_ == Section::kRecords) return StartSection(change_bytes_);
+  section_ = static_cast<Section>(static_cast<int>(section_) + 1);
   return true;
 }
 

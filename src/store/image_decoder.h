@@ -32,6 +32,7 @@ class ImageDecoder {
     kResults,
     kRecordHeader,
     kRecords,
+    kChanges,  // Its size is among the prepared writes.
     kEnd,
     kMalformed,
   };
@@ -44,6 +45,7 @@ class ImageDecoder {
   bool DecodeOutcome(Decoder& decoder);
   bool DecodeResult(Decoder& decoder);
   bool DecodeRecord(Decoder& decoder);
+  bool DecodeChanges(Decoder& decoder);
   bool DecodeField(Decoder& decoder);
   bool InsertRecord(std::string_view key, const RecordView& view);
   // Subtracts `size` from `remaining_size_`, and leaves the section once that is 0.
@@ -53,8 +55,9 @@ class ImageDecoder {
 
   std::unique_ptr<BucketState> state_ = std::make_unique<BucketState>();
   Section section_ = Section::kPreparedHeader;
-  size_t remaining_size_ = 0;  // Of the section: bytes of results, otherwise items.
-  ByteBuffer remainder_;       // The start of an item whose end has not arrived.
+  size_t remaining_size_ = 0;  // Of the section: bytes of results or changes, otherwise items.
+  size_t change_bytes_ = 0;
+  ByteBuffer remainder_;  // The start of an item whose end has not arrived.
 
   // The hash whose fields are being decoded.
   std::unique_ptr<HashValue> hash_;

@@ -27,7 +27,9 @@ ImageEncoder::ImageEncoder(const BucketState& state)
   state.EncodeMetadata(encoder);
   const KeyTable& table = state.table();
   Encoder(table_).Write(table.last_delete_version(), table.records().size());
-  image_bytes_ = head_.size() + result_end_ + table_.size() + table.encoded_byte_count();
+  if (state.change_log() != nullptr) changes_ = state.change_log()->bytes;
+  image_bytes_ =
+      head_.size() + result_end_ + table_.size() + table.encoded_byte_count() + changes_.size();
   remaining_bytes_ = image_bytes_;
   state.encoders_.push_front(this);
 }
@@ -140,6 +142,13 @@ void ImageEncoder::EncodeRecords(size_t max_bytes) {
       return table_.size() < max_bytes;
     });
   }
+  if (table_.size() < max_bytes) CopyChanges(max_bytes);
+}
+
+void ImageEncoder::CopyChanges(size_t max_bytes) {
+  const absl::Cord part = changes_.Subcord(0, max_bytes - table_.size());
+  for (const absl::string_view chunk : part.Chunks()) table_.Append({chunk.data(), chunk.size()});
+  changes_.RemovePrefix(part.size());
 }
 
 }  // namespace pairkv

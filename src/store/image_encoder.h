@@ -60,15 +60,18 @@ class ImageEncoder final : public ImageSource {
   void ChangeCharge(size_t old_bytes, size_t new_bytes);
   void CopyResults(size_t byte_count);
   void EncodeRecords(size_t max_bytes);
+  void CopyChanges(size_t max_bytes);
 
   const BucketState* state_;
   size_t image_bytes_ = 0;
   size_t remaining_bytes_ = 0;
-  // The image is `head_`, the stored results from `result_offset_` to `result_end_`, and `table_`.
+  // The image is `head_`, the stored results from `result_offset_` to `result_end_`, `table_`, and
+  // `changes_`.
   ByteBuffer head_;
   size_t result_offset_ = 0;
   size_t result_end_;
   ByteBuffer table_;
+  absl::Cord changes_;
   // The records that were encoded early, which follow `table_`. Small blocks can reuse the memory
   // of the values that they replace.
   std::deque<ByteBuffer> preserved_blocks_;

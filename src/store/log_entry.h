@@ -235,6 +235,16 @@ enum class EntryType : uint8_t {
   kTrimResults,
   kUpload,
   kDropUpload,
+  kConfigureFeed,  // These two are from format 5 on.
+  kTrimChanges,
+};
+
+// The time that the feed reports for a write. It is logged only while the feed is on.
+struct FeedTime {
+  uint64_t unix_time_ms = 0;
+  PAIRKV_FIELDS(unix_time_ms)
+
+  bool empty() const { return unix_time_ms == 0; }
 };
 
 struct MarkerEntry {
@@ -249,7 +259,9 @@ struct WriteEntry {
   std::string_view mutations;  // Concatenated, without a count.
   std::optional<StoredResult> result;
   std::optional<CommitDecision> decision;
+  FeedTime time;
   PAIRKV_FIELDS(mutations, result, decision)
+  PAIRKV_TRAILING_FIELDS(time)  // From format 5 on.
 };
 
 struct PrepareEntry {
@@ -261,9 +273,10 @@ struct PrepareEntry {
   BucketList buckets;  // At the home, all buckets of the attempt. Elsewhere empty.
   // As PrepareOperations::result_sources. If it is not empty, the outcome keeps `result`.
   std::string_view result_sources;
+  FeedTime time;
   PAIRKV_FIELDS(attempt, keys, mutations)
   PAIRKV_FIELDS_IF(attempt.is_one_round(), result, buckets)
-  PAIRKV_TRAILING_FIELDS(result_sources)  // From format 5 on.
+  PAIRKV_TRAILING_FIELDS(result_sources, time)  // From format 5 on.
 };
 
 // Applies or discards a prepared write, and unlocks its keys. A one-round or recoverable commit
@@ -309,6 +322,31 @@ struct DropUploadEntry {
   static constexpr EntryType kType = EntryType::kDropUpload;
   UploadId id = 0;
   PAIRKV_FIELDS(id)
+};
+
+// The same in all buckets, once a change has reached them.
+struct FeedSettings {
+  uint64_t generation = 0;       // Grows with each change. 0 before the first.
+  uint64_t retention_bytes = 0;  // For the primaries of each node. 0 turns the feed off.
+  PAIRKV_FIELDS(generation, retention_bytes)
+  auto operator<=>(const FeedSettings&) const = default;
+
+  bool is_on() const { return retention_bytes != 0; }
+};
+
+// Turning the feed on starts a new, empty change log. Turning it off keeps the records.
+struct ConfigureFeedEntry {
+  static constexpr EntryType kType = EntryType::kConfigureFeed;
+  FeedSettings settings;
+  PAIRKV_FIELDS(settings)
+};
+
+// Drops the oldest records of the change log.
+struct TrimChangesEntry {
+  static constexpr EntryType kType = EntryType::kTrimChanges;
+  uint64_t byte_count = 0;
+  uint64_t dropped_version = 0;  // The applied version of the last one.
+  PAIRKV_FIELDS(byte_count, dropped_version)
 };
 
 }  // namespace pairkv

@@ -12,6 +12,7 @@
 #include "absl/functional/function_ref.h"
 #include "absl/strings/cord.h"
 #include "protocol/cluster_map.h"
+#include "store/change_log.h"
 #include "store/key_table.h"
 
 namespace pairkv {
@@ -84,13 +85,24 @@ struct RestoreUploadFromKey {
   PAIRKV_FIELDS(id, key)
 };
 
+struct TruncateChanges {
+  uint64_t byte_count = 0;
+  PAIRKV_FIELDS(byte_count)
+};
+
+struct RestoreOldestChanges {
+  ChangeLog::Header header;
+  std::string_view bytes;
+  PAIRKV_FIELDS(header, bytes)
+};
+
 }  // namespace undo
 
 using UndoStep =
     std::variant<undo::RestoreCounters, undo::ApplyMutation, undo::TruncateValue,
                  undo::RestoreOldestResults, undo::DropPreparedWrite, undo::RestorePreparedWrite,
                  undo::DropOutcome, undo::RestoreOutcome, undo::TruncateUpload, undo::RestoreUpload,
-                 undo::RestoreUploadFromKey>;
+                 undo::RestoreUploadFromKey, undo::TruncateChanges, undo::RestoreOldestChanges>;
 
 // Appends steps to one record. Without an output it does nothing.
 class UndoWriter {

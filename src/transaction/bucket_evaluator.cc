@@ -192,7 +192,8 @@ void BucketEvaluator::AppendDeletions(Bucket& bucket, const ByteBuffer& deletion
   if (deletions.empty()) return;
   node_.CountEvent("expiry_entries");
   key_count_monitor_.RecordExpiries(bucket.state.table(), deletions.view());
-  replicator_.Append(bucket, WriteEntry{deletions.view()});
+  replicator_.Append(bucket,
+                     WriteEntry{.mutations = deletions.view(), .time = node_.GetFeedTime(bucket)});
 }
 
 void BucketEvaluator::AppendWrite(Bucket& bucket, const Caller& caller, std::string_view mutations,
@@ -204,8 +205,8 @@ void BucketEvaluator::AppendWrite(Bucket& bucket, const Caller& caller, std::str
       !(decision && decision->results_bucket) && !HasPutWithResults(mutations)) {
     results = {};
   }
-  replicator_.Append(
-      bucket, WriteEntry{mutations, MakeResult(bucket, caller, results), std::move(decision)});
+  replicator_.Append(bucket, WriteEntry{mutations, MakeResult(bucket, caller, results),
+                                        std::move(decision), node_.GetFeedTime(bucket)});
   LimitResultBytes(bucket);
 }
 

@@ -56,6 +56,11 @@ bool HasUnrelatedHome(const Attempt& attempt) {
           std::ranges::none_of(transaction.GetOperations(transaction.home_part()), writes_key));
 }
 
+// The feed orders a transaction by its records, and a read without a lock leaves none.
+bool NeedsLockedReads(const Bucket& home) {
+  return home.state.IsFeedOn() && !IsPlanted(PlantedBug::kFeedUnlocksReads);
+}
+
 // A reply after the caller's deadline would leave the outcome unknown.
 Duration GetMaxQueueWait(const Attempt& attempt, const TransactionTuning& tuning) {
   const Duration timeout =
@@ -72,8 +77,8 @@ void Coordinator::StartAttempt(const Caller& caller, const Bucket& home, std::st
   if (account_.ExceedsShare()) {
     return context_.Respond(caller, {ReplyCode::kOverloaded});
   }
-  auto transaction = std::make_unique<SplitTransaction>(home.id, body, buckets,
-                                                        mode == ExecuteMode::kUnlocksReads);
+  auto transaction = std::make_unique<SplitTransaction>(
+      home.id, body, buckets, mode == ExecuteMode::kUnlocksReads && !NeedsLockedReads(home));
   // Two sends of one token would conflict with each other, and could store that as its outcome.
   // Callers that retry failed checks queue instead, and replace their attempt's transaction.
   const std::string_view first_key = transaction->operations()[0].key;
@@ -256,7 +261,9 @@ bool Coordinator::DecideAttempt(Attempt& attempt, Bucket& home) {
                   failure->verdict.failed_index < transaction.GetRequestIndex(part))) {
     return ReportParticipantFailure(attempt, home, /*has_evaluated_home=*/false);
   }
-  if (IsPastDeadline(attempt.caller, context_.node.runtime)) {
+  if (IsPastDeadline(attempt.caller, context_.node.runtime) ||
+      (NeedsLockedReads(home) &&
+       std::ranges::any_of(transaction.parts(), &SplitTransaction::Part::is_unlocked))) {
     RefuseAttempt(attempt, {ReplyCode::kNotApplied});
     return false;
   }

@@ -207,6 +207,7 @@ void Participant::AppendPrepare(const Job& job, Bucket& bucket, OperationSpan op
     entry.buckets = job.buckets;
     entry.result_sources = job.result_sources;
   }
+  entry.time = context_.node.GetFeedTime(bucket);
   context_.replicator.Append(bucket, entry);
   context_.evaluator.LimitResultBytes(bucket);
   lock_monitor_.AddLock(bucket.id, *bucket.state.FindPreparedWrite(entry.attempt), time_ms);

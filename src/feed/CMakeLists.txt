@@ -1,0 +1,1 @@
+pairkv_add_module(feed pairkv_backup)

@@ -1,0 +1,275 @@
+#include "snapshot/feed_server.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "common/planted_bug.h"
+#include "protocol/incarnation_tags.h"
+
+namespace pairkv {
+namespace {
+
+// These two bound the time for which one callback blocks the event loop.
+constexpr size_t kMaxFeedReplyBytes = size_t{4} << 20U;
+constexpr size_t kMaxTrimmedBytes = size_t{4} << 20U;
+constexpr size_t kMinChunkBytes = 64;
+constexpr Duration kTrimInterval = std::chrono::milliseconds(5);
+// A younger prepared write is resolved before the reader's next request.
+constexpr uint64_t kLatePrepareAgeMs = 50;
+
+// The backups take as much again, and the pool adds half for the allocator.
+size_t ComputeFeedLimitBytes(const FeedSettings& settings, const MemoryPool& pool) {
+  return std::min<size_t>(settings.retention_bytes, pool.GetMaxCapacityBytes() / 8);
+}
+
+bool ContainsCursor(const ChangeLog& log, const FeedCursor& cursor) {
+  return cursor.stream_id == log.header.start.stream_id &&
+         cursor.offset >= log.header.start.offset && cursor.offset <= log.GetEnd().offset;
+}
+
+// Returns the position from which the sender of `cursor` continues. One beyond the end is from
+// another history, and no record is known to be new to its sender.
+FeedCursor FindChunkStart(const ChangeLog& log, const FeedCursor& cursor) {
+  if (cursor.stream_id != log.header.start.stream_id) return log.header.start;
+  return {cursor.stream_id,
+          std::clamp(cursor.offset, log.header.start.offset, log.GetEnd().offset)};
+}
+
+size_t CountUnreadBytes(const ChangeLog& log, const FeedCursor& cursor) {
+  return log.GetEnd().offset - FindChunkStart(log, cursor).offset;
+}
+
+}  // namespace
+
+FeedUsage MeasureFeedUsage(const BucketTable& buckets, const MemoryPool& pool) {
+  FeedUsage usage;
+  for (const Bucket* bucket : buckets.ListBuckets()) {
+    const ChangeLog* log = bucket->state.change_log();
+    if (bucket->primary_epoch == 0 || log == nullptr) continue;
+    usage.settings = std::max(usage.settings, log->header.settings);
+    usage.on_bucket_count += log->header.settings.is_on() ? 1 : 0;
+    usage.byte_count += log->bytes.size();
+    usage.max_bucket_bytes = std::max(usage.max_bucket_bytes, log->bytes.size());
+  }
+  usage.limit_bytes = ComputeFeedLimitBytes(usage.settings, pool);
+  return usage;
+}
+
+void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
+                   std::map<std::string, uint64_t>& gauges) {
+  const FeedUsage usage = MeasureFeedUsage(buckets, runtime.memory_pool());
+  gauges["feed_buckets"] = usage.on_bucket_count;
+  gauges["feed_bytes"] = usage.byte_count;
+  gauges["feed_limit_bytes"] = usage.limit_bytes;
+  gauges["feed_used_percent"] =
+      usage.limit_bytes == 0 ? 0
+                             : std::max(100 * usage.byte_count / usage.limit_bytes,
+                                        100 * usage.max_bucket_bytes / kMaxBucketChangeBytes);
+  const auto now_ms = static_cast<uint64_t>(runtime.GetUnixTimeMs());
+  uint64_t oldest_time_ms = now_ms;
+  for (const Bucket* bucket : buckets.ListBuckets()) {
+    if (bucket->primary_epoch == 0 || !bucket->state.IsFeedOn()) continue;
+    const uint64_t time_ms = bucket->state.change_log()->GetOldestTimeMs();
+    if (time_ms != 0) oldest_time_ms = std::min(oldest_time_ms, time_ms);
+  }
+  gauges["feed_oldest_ms"] = now_ms - oldest_time_ms;
+}
+
+void FeedServer::OnRequest(Channel& channel, const FeedRequest& request) {
+  OnClose(channel);
+  const auto pending = pending_replies_.try_emplace(++last_reply_number_).first;
+  pending->second.channel = &channel;
+  FeedReply& reply = pending->second.reply;
+  reply.is_supported = context_.cluster_format_version >= kVersion5FormatVersion;
+  const bool has_settings = reply.is_supported && request.settings.generation != 0;
+  if (has_settings) AdoptSettings(request.settings);
+  DescribeNode(request, reply);
+  if (has_settings && request.items.empty()) {
+    for (const BucketId id : reply.listing.buckets) {
+      AddAnswer(pending, *context_.buckets.FindPrimary(id), 0, /*needs_confirmation=*/true);
+    }
+  }
+  ReadItems(request, pending);
+  account_.AddBytes(pending->second.chunks.size());
+  if (pending->second.awaited_count == 0) SendReply(pending);
+}
+
+void FeedServer::OnClose(const Channel& channel) {
+  std::erase_if(pending_replies_, [&](const auto& pending) {
+    if (pending.second.channel != &channel) return false;
+    account_.RemoveBytes(pending.second.chunks.size());
+    return true;
+  });
+}
+
+void FeedServer::AdoptSettings(const FeedSettings& settings) {
+  for (const Bucket* bucket : context_.buckets.ListBuckets()) {
+    const ChangeLog* log = bucket->state.change_log();
+    if (bucket->primary_epoch == 0 || (log != nullptr && log->header.settings >= settings))
+      continue;
+    replicator_.Append(*context_.buckets.Find(bucket->id), ConfigureFeedEntry{settings});
+    checked_settings_ = {};
+  }
+}
+
+void FeedServer::DescribeNode(const FeedRequest& request, FeedReply& reply) const {
+  const ClusterMap& map = context_.map;
+  reply.unix_time_ms = context_.GetUnixTimeMs();
+  reply.listing = {.id = request.id,
+                   .bucket_count = static_cast<uint32_t>(map.bucket_count()),
+                   .map_version = map.version()};
+  for (const NodeInfo& node : map.nodes()) {
+    if (node.version > request.map_version) reply.listing.nodes.push_back(node);
+  }
+  uint64_t oldest_time_ms = UINT64_MAX;
+  for (const Bucket* bucket : context_.buckets.ListBuckets()) {
+    if (bucket->primary_epoch == 0) continue;
+    reply.listing.buckets.push_back(bucket->id);
+    if (const ChangeLog* log = bucket->state.change_log()) {
+      reply.settings = std::max(reply.settings, log->header.settings);
+    }
+    for (const auto& [attempt, prepared] : bucket->state.prepared_writes()) {
+      const FeedTime& time = prepared.entry.time;
+      if (!time.empty()) oldest_time_ms = std::min(oldest_time_ms, time.unix_time_ms);
+    }
+  }
+  if (oldest_time_ms < reply.unix_time_ms - kLatePrepareAgeMs) {
+    reply.oldest_prepare_time_ms = oldest_time_ms;
+  }
+}
+
+void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator pending) {
+  std::vector<std::pair<Bucket*, const FeedRequest::Item*>> reads;
+  size_t unread_bytes = 0;
+  size_t trimmed_bytes = 0;
+  for (const FeedRequest::Item& item : request.items) {
+    Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
+    if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
+    const ChangeLog& log = *bucket->state.change_log();
+    if (ContainsCursor(log, item.cursor) && trimmed_bytes < kMaxTrimmedBytes) {
+      const size_t acknowledged_bytes = SubtractSaturating(
+          item.cursor.offset - log.header.start.offset, item.unacknowledged_bytes);
+      trimmed_bytes +=
+          TrimChanges(*bucket, std::min(acknowledged_bytes, kMaxTrimmedBytes - trimmed_bytes));
+    }
+    if (item.is_paused) continue;
+    if (item.cursor == log.GetEnd() && !item.is_probe) {
+      pending->second.reply.idle_buckets.push_back(item.bucket);
+    } else {
+      reads.emplace_back(bucket, &item);
+      unread_bytes += CountUnreadBytes(log, item.cursor);
+    }
+  }
+  // Each bucket gets the same fraction of its backlog, which covers about the same time.
+  const size_t max_bytes = std::min<size_t>(request.max_bytes, kMaxFeedReplyBytes);
+  ByteBuffer& chunks = pending->second.chunks;
+  for (const auto& [bucket, item] : reads) {
+    const size_t bucket_bytes = CountUnreadBytes(*bucket->state.change_log(), item->cursor);
+    const size_t share = bucket_bytes * max_bytes / std::max(unread_bytes, size_t{1});
+    const size_t offset = chunks.size();
+    const bool is_plain = AppendChunk(*bucket, *item, share + kMinChunkBytes, chunks);
+    AddAnswer(pending, *bucket, chunks.size() - offset, !is_plain);
+  }
+}
+
+bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item, size_t max_bytes,
+                             ByteBuffer& chunks) {
+  const BucketState& state = bucket.state;
+  const ChangeLog& log = *state.change_log();
+  FeedChunk chunk{bucket.id, FindChunkStart(log, item.cursor)};
+  if (chunk.start != item.cursor) {
+    const bool is_beyond_end =
+        item.cursor.stream_id == chunk.start.stream_id && item.cursor.offset > chunk.start.offset;
+    chunk.loss = {item.cursor, is_beyond_end ? state.table().ToClientVersion(state.position().index)
+                                             : log.header.dropped_version};
+  }
+  absl::Cord bytes = log.bytes.Subcord(chunk.start.offset - log.header.start.offset, max_bytes);
+  const absl::string_view flat_bytes = bytes.Flatten();
+  chunk.bytes = {flat_bytes.data(), flat_bytes.size()};
+  chunk.is_at_end = chunk.start.offset + bytes.size() == log.GetEnd().offset;
+  if (item.is_probe && chunk.is_at_end) {
+    chunk.prepared_attempts.emplace();
+    for (const auto& [attempt, prepared] : state.prepared_writes()) {
+      chunk.prepared_attempts->push_back(attempt);
+    }
+  }
+  Encoder(chunks).Write(chunk);
+  return !chunk.loss && !chunk.prepared_attempts;
+}
+
+void FeedServer::AddAnswer(PendingReplies::iterator pending, Bucket& bucket, size_t chunk_bytes,
+                           bool needs_confirmation) {
+  std::vector<Answer>& answers = pending->second.answers;
+  const auto on_committed = [this, number = pending->first, index = answers.size()](
+                                CommitStatus status, std::string_view /*payload*/) {
+    OnCommitted(number, index, status);
+  };
+  answers.push_back({bucket.id, chunk_bytes});
+  if (IsPlanted(PlantedBug::kFeedReadsUncommitted)) return;
+  pending->second.awaited_count += needs_confirmation ? 2 : 1;
+  replicator_.WhenCommittedLazily(bucket, on_committed);
+  if (needs_confirmation) replicator_.WhenCommitted(bucket, {}, on_committed);
+}
+
+void FeedServer::OnCommitted(uint64_t reply_number, size_t answer_index, CommitStatus status) {
+  const auto pending = pending_replies_.find(reply_number);
+  if (pending == pending_replies_.end()) return;
+  pending->second.answers[answer_index].is_valid &= status != CommitStatus::kEpochEnded;
+  if (--pending->second.awaited_count == 0) SendReply(pending);
+}
+
+void FeedServer::SendReply(PendingReplies::iterator pending) {
+  const auto entry = pending_replies_.extract(pending);
+  auto& [channel, reply, answers, chunks, awaited_count] = entry.mapped();
+  account_.RemoveBytes(chunks.size());
+  char* end = chunks.data();
+  const char* next = end;
+  for (const Answer& answer : answers) {
+    if (answer.is_valid && answer.chunk_bytes == 0)
+      reply.configured_buckets.push_back(answer.bucket);
+    if (answer.is_valid && end != next) std::copy_n(next, answer.chunk_bytes, end);
+    end += answer.is_valid ? answer.chunk_bytes : 0;
+    next += answer.chunk_bytes;
+  }
+  reply.chunks = {chunks.data(), static_cast<size_t>(end - chunks.data())};
+  const std::string tags = EncodeIncarnationTags(reply.listing.nodes);
+  reply.listing.incarnation_tags = tags;
+  channel->Send(reply);
+}
+
+size_t FeedServer::TrimChanges(Bucket& bucket, size_t byte_count) {
+  if (byte_count == 0) return 0;
+  const TrimChangesEntry entry = bucket.state.change_log()->BuildTrim(byte_count);
+  replicator_.Append(bucket, entry, Urgency::kLazy);
+  return entry.byte_count;
+}
+
+void FeedServer::EnforceRetention() {
+  const MemoryPool& pool = context_.runtime.memory_pool();
+  if (context_.buckets.change_bytes() <=
+      std::min(ComputeFeedLimitBytes(checked_settings_, pool), kMaxBucketChangeBytes)) {
+    return;
+  }
+  const FeedUsage usage = MeasureFeedUsage(context_.buckets, pool);
+  checked_settings_ = usage.settings;
+  if (usage.byte_count <= usage.limit_bytes && usage.max_bucket_bytes <= kMaxBucketChangeBytes) {
+    return;
+  }
+  if (usage.settings.is_on()) context_.CountEvent("feed_overflows");
+  std::vector<const Bucket*> buckets = context_.buckets.ListBuckets();
+  std::ranges::stable_sort(buckets, std::greater(),
+                           [](const Bucket* bucket) { return bucket->state.GetChangeBytes(); });
+  size_t remaining_bytes = kMaxTrimmedBytes;
+  if (usage.byte_count > usage.limit_bytes) {
+    remaining_bytes = std::min(remaining_bytes, usage.byte_count - usage.limit_bytes / 16 * 15);
+  }
+  for (const Bucket* bucket : buckets) {
+    if (bucket->primary_epoch == 0) continue;
+    const size_t byte_count = std::min(remaining_bytes, bucket->state.GetChangeBytes());
+    remaining_bytes = SubtractSaturating(
+        remaining_bytes, TrimChanges(*context_.buckets.Find(bucket->id), byte_count));
+  }
+  retention_timer_.Start(kTrimInterval);
+}
+
+}  // namespace pairkv
