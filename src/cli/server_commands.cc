@@ -131,6 +131,12 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
       ->default_str("")
       ->check(CLI::Range(NodeId{0}, kMaxNodeId));
   command.add_option("--data-dir", flags.data_directory, "Directory of the log")->required();
+  command
+      .add_option("--shards", flags.shard_count,
+                  "Run this many nodes, one for each core, with the IDs from --id on")
+      ->check(CLI::Range(1, 256))
+      ->default_str("");
+  command.add_option("--shard-index", flags.shard_index)->configurable(false)->group("");
   AddAddressList(command, "--controllers", node.controller_addresses, "Every controller")
       ->required();
   command.add_option("--host-label", node.host,
@@ -154,7 +160,7 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                   "Further native connections are refused")
       ->check(CLI::PositiveNumber);
   AddByteCount(command, "--max-memory-bytes", flags.max_memory_bytes,
-               "The memory of this process; by default its share of the cgroup or the machine")
+               "The memory of this process, or of all shards; by default its share of the cgroup or the machine")
       ->default_str("automatic");
   AddByteCount(command, "--min-log-bytes", node.log.min_log_bytes,
                "The log is not compacted below this size");

@@ -4,12 +4,15 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/host_name.hpp>
+#include <csignal>
 
 #include "backup/stored_map.h"
 #include "cli/gateway_threads.h"
 #include "cli/heap.h"
 #include "cli/memory_holder.h"
 #include "cli/password_reloader.h"
+#include "cli/shard_layout.h"
+#include "cli/shard_supervisor.h"
 #include "cli/stall_responder_thread.h"
 #include "cluster/command_line.h"
 #include "cluster/cpu_limit.h"
@@ -89,7 +92,10 @@ void ShutDownFrontEnd(EventLoop& loop, FrontEnd& front_end) {
 void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node) {
   node.get_memory_limit = [&flags](const ClusterMap& map) {
     if (flags.max_memory_bytes != 0) return flags.max_memory_bytes;
-    return ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty()));
+    // The shards also share a cgroup that holds no other node.
+    return std::min(
+        ReadDefaultMemoryLimit(CountMachineNodes(map, flags.node.node, flags.node.host.empty())),
+        ReadDefaultMemoryLimit(1) / std::max(flags.shard_count, 1U));
   };
   node.measure_process_memory = MeasureProcessMemory;
   const size_t limit_bytes = std::max(node.get_memory_limit(ClusterMap()), kMinProcessLimitBytes);
@@ -97,10 +103,22 @@ void ApplyMemoryLimit(const NodeFlags& flags, NodeOptions& node) {
   node.log.max_segment_bytes = std::min(node.log.max_segment_bytes, limit_bytes / 16);
 }
 
-}  // namespace
+absl::Status SuperviseShards(const NodeFlags& flags) {
+  PAIRKV_TRY_VALUE(credentials, MarkUsageError(LoadCredentials(flags.server.security,
+                                                               {flags.server.http_address})));
+  PAIRKV_TRY_VALUE(loop, StartProcess("supervisor", flags.server));
+  ShardSupervisor supervisor(*loop, flags.shard_count);
+  const auto reload_listener = credentials.AddListener([&] { supervisor.SignalShards(SIGHUP); });
+  HttpServer http(*loop, credentials);
+  supervisor.AddRoutes(http);
+  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
+  return supervisor.StopShards();
+}
 
-absl::Status RunNode(const NodeFlags& flags) {
-  PasswordReloader::BlockReloadSignal();
+absl::Status RunNodeProcess(const NodeFlags& flags) {
+  // All shards share a quota, so it is compared with the cores of all.
+  const std::optional<double> cpu_limit = FindThrottlingCpuLimit();
+  if (flags.shard_index) PinShard(*flags.shard_index, flags.shard_count);
   const absl::Status holder_status = StartMemoryHolder();
   LimitThreadStacks();
   if (flags.use_huge_pages) EnableHugePages();
@@ -134,10 +152,10 @@ absl::Status RunNode(const NodeFlags& flags) {
   if (!holder_status.ok()) {
     spdlog::warn("a crash of this node will be detected later: {}", holder_status.ToString());
   }
-  if (const std::optional<double> core_count = FindThrottlingCpuLimit()) {
+  if (cpu_limit) {
     loop->counters().Increment(kCpuLimitCounter);
     spdlog::warn("a CPU limit of {} cores can pause this node long enough for a failover",
-                 *core_count);
+                 *cpu_limit);
   }
   PAIRKV_TRY_VALUE(disk, loop->OpenDisk(flags.data_directory));
   PAIRKV_TRY_VALUE(disk_origin, LoadDiskOrigin(flags.data_directory));
@@ -174,7 +192,10 @@ absl::Status RunNode(const NodeFlags& flags) {
                              front_end.AddMetrics(metrics);
                            },
                        .is_live = [&] { return !node->HasDiskFailed(); }});
-  PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
+  {
+    const auto channel = flags.shard_index ? std::make_unique<ShardChannel>(*loop, http) : nullptr;
+    PAIRKV_TRY(ServeUntilStopped(*loop, http, flags.server, credentials));
+  }
   // The front end goes first, because it is a client of this node.
   if (fatal_error.ok()) ShutDownFrontEnd(*loop, front_end);
   if (fatal_error.ok()) ShutDownServer(*loop, *node, kNodeShutdownTimeout);
@@ -189,6 +210,16 @@ absl::Status RunNode(const NodeFlags& flags) {
         {status.code(), fmt::format("this stop counts as a crash: {}", status.ToString())});
   }
   return fatal_error;
+}
+
+}  // namespace
+
+absl::Status RunNode(const NodeFlags& flags) {
+  PasswordReloader::BlockReloadSignal();
+  PAIRKV_TRY(MarkUsageError(CheckShardLayout(flags)));
+  if (flags.shard_count == 0) return RunNodeProcess(flags);
+  if (!flags.shard_index) return SuperviseShards(flags);
+  return RunNodeProcess(DeriveShardFlags(flags, *flags.shard_index));
 }
 
 absl::Status RunController(const ControllerFlags& flags) {

@@ -37,6 +37,10 @@ class HttpServer {
   // Serves GET and HEAD of `path` to requests whose Basic or Bearer password grants `role`, or
   // matches `route_password`.
   void AddRoute(std::string path, Role role, Handler handler, Password route_password = {});
+  // Runs the route of `path`, which must exist, for a caller that has checked the password.
+  void ServeAuthorized(const std::string& path, Responder respond) {
+    routes_.at(path).handler(std::move(respond));
+  }
   const Credentials& credentials() const { return credentials_; }
 
  private:

@@ -97,6 +97,10 @@ std::string MetricSet::Serialize() const {
   return prometheus::TextSerializer().Serialize(families_);
 }
 
+void AddReadyMetric(bool is_ready, MetricSet& metrics) {
+  metrics.Add("ready", "1 while /readyz succeeds", is_ready ? 1 : 0);
+}
+
 void AddNodeMetrics(const NodeStatus& status, MetricSet& metrics) {
   metrics.Add("node_info", "The identity of this node", 1,
               {{"node", std::to_string(status.member.node)}});
@@ -181,12 +185,12 @@ void AddMonitoringRoutes(HttpServer& server, Runtime& runtime, const TlsOptions&
       "/metrics", Role::kAdmin,
       [&runtime, process, start_metrics = CollectStartMetrics(tls)](const Responder& respond) {
         MetricSet metrics = start_metrics;
-        metrics.Add("ready", "1 while /readyz succeeds", process.is_ready() ? 1 : 0);
+        AddReadyMetric(process.is_ready(), metrics);
         process.add_metrics(metrics);
         Counters counters = process.get_thread_counters();
         counters.AddCounters(runtime.counters());
         AddProcessMetrics(counters, metrics);
-        respond({200, metrics.Serialize(), "text/plain; version=0.0.4"});
+        respond({200, metrics.Serialize(), kMetricsContentType});
       },
       server.credentials().metrics_password);
 }

@@ -15,6 +15,8 @@
 
 namespace pairkv {
 
+inline constexpr char kMetricsContentType[] = "text/plain; version=0.0.4";
+
 // The samples of one scrape. Every name gets the prefix "pairkv_".
 class MetricSet {
  public:
@@ -32,6 +34,7 @@ class MetricSet {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+void AddReadyMetric(bool is_ready, MetricSet& metrics);
 void AddNodeMetrics(const NodeStatus& status, MetricSet& metrics);
 // Only the active controller reports the cluster, so that no sample is stale or counted twice.
 void AddControllerMetrics(bool is_active, const ClusterStatus& status, MetricSet& metrics);
