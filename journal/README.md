@@ -84,6 +84,7 @@ the present.
 - [resp-front-end](resp-front-end.md): pipelines that are ordered and still fast
 - [gateway-cpu](gateway-cpu.md): the system calls of a request, Unix sockets, and the end of read reservations
 - [gateway-threads](gateway-threads.md): several cores behind one port
+- [shards](shards.md): one command and one process for each core
 - [gateway-overload](gateway-overload.md): which requests a saturated gateway may refuse
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys

@@ -160,7 +160,8 @@ void AddNodeCommand(CLI::App& app, int& exit_code) {
                   "Further native connections are refused")
       ->check(CLI::PositiveNumber);
   AddByteCount(command, "--max-memory-bytes", flags.max_memory_bytes,
-               "The memory of this process, or of all shards; by default its share of the cgroup or the machine")
+               "The memory of this process, or of all shards; by default its share of the cgroup "
+               "or the machine")
       ->default_str("automatic");
   AddByteCount(command, "--min-log-bytes", node.log.min_log_bytes,
                "The log is not compacted below this size");

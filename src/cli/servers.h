@@ -34,8 +34,8 @@ struct NodeFlags {
   NodeOptions node;
   FrontEndFlags front_end;
   std::string data_directory;
-  size_t max_memory_bytes = 0;  // 0 for ReadDefaultMemoryLimit.
-  uint32_t shard_count = 0;  // 0 for one node in this process.
+  size_t max_memory_bytes = 0;          // 0 for ReadDefaultMemoryLimit.
+  uint32_t shard_count = 0;             // 0 for one node in this process.
   std::optional<uint32_t> shard_index;  // Set in the children of the supervisor.
   // They spare the targets of a failover most page faults. See journal/failover-time.md.
   bool use_huge_pages = true;

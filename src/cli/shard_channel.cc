@@ -50,7 +50,9 @@ std::optional<ShardMessage> ReceiveShardMessage(int descriptor) {
 }
 
 ShardChannel::ShardChannel(EventLoop& loop, HttpServer& http)
-    : loop_(loop), http_(std::make_shared<HttpServer*>(&http)), thread_([this] { ServeRequests(); }) {}
+    : loop_(loop),
+      http_(std::make_shared<HttpServer*>(&http)),
+      thread_([this] { ServeRequests(); }) {}
 
 ShardChannel::~ShardChannel() {
   *http_ = nullptr;
@@ -65,11 +67,13 @@ void ShardChannel::ServeRequests() {
     std::future<HttpResponse> future = promise->get_future();
     loop_.Post([http = http_, path = request->text, promise] {
       if (*http == nullptr) return;
-      (*http)->ServeAuthorized(path, [promise](const HttpResponse& response) { promise->set_value(response); });
+      (*http)->ServeAuthorized(
+          path, [promise](const HttpResponse& response) { promise->set_value(response); });
     });
     if (future.wait_for(kShardResponseTimeout) != std::future_status::ready) continue;
     HttpResponse response = future.get();
-    SendShardMessage(kShardDescriptor, {request->request_id, response.status_code, std::move(response.body)},
+    SendShardMessage(kShardDescriptor,
+                     {request->request_id, response.status_code, std::move(response.body)},
                      /*may_block=*/true);
   }
   loop_.Post([http = http_, &loop = loop_] {

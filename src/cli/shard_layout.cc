@@ -23,7 +23,8 @@ uint32_t GetShardPort(const std::string& address, uint32_t index) {
 
 void ShiftPort(std::string& address, uint32_t index) {
   if (address.empty()) return;
-  address = fmt::format("{}:{}", address.substr(0, address.rfind(':')), GetShardPort(address, index));
+  address =
+      fmt::format("{}:{}", address.substr(0, address.rfind(':')), GetShardPort(address, index));
 }
 
 absl::Status CheckShardPorts(const NodeFlags& flags) {
@@ -35,11 +36,12 @@ absl::Status CheckShardPorts(const NodeFlags& flags) {
          {&flags.node.listen_address, &flags.front_end.resp.listen_address, &advertise_address}) {
       if (address->empty()) continue;
       const uint32_t port = GetShardPort(*address, index);
-      if (port <= UINT16_MAX && (address == &advertise_address || ports.insert(port).second)) continue;
-      return absl::InvalidArgumentError(fmt::format(
-          "each shard adds {} to the port of {}, so shard {} would use {}, which is {}",
-          kPortsPerNode, *address, index, port,
-          port > UINT16_MAX ? "no valid port" : "the port of another address"));
+      if (port <= UINT16_MAX && (address == &advertise_address || ports.insert(port).second))
+        continue;
+      return absl::InvalidArgumentError(
+          fmt::format("each shard adds {} to the port of {}, so shard {} would use {}, which is {}",
+                      kPortsPerNode, *address, index, port,
+                      port > UINT16_MAX ? "no valid port" : "the port of another address"));
     }
   }
   return absl::OkStatus();
@@ -77,8 +79,8 @@ absl::Status CheckShardDirectories(const NodeFlags& flags) {
 
 absl::Status CheckShardLayout(const NodeFlags& flags) {
   if (flags.shard_index && *flags.shard_index >= flags.shard_count) {
-    return absl::InvalidArgumentError(
-        fmt::format("--shards is now {}, which excludes shard {}", flags.shard_count, *flags.shard_index));
+    return absl::InvalidArgumentError(fmt::format("--shards is now {}, which excludes shard {}",
+                                                  flags.shard_count, *flags.shard_index));
   }
   if (flags.node.node + flags.shard_count > uint32_t{kMaxNodeId} + 1) {
     return absl::InvalidArgumentError(

@@ -44,7 +44,8 @@ absl::StatusOr<std::unique_ptr<ShardProcess>> ShardProcess::Start(EventLoop& loo
   std::unique_ptr<ShardProcess> process(new ShardProcess(pid, std::move(own_socket)));
   process->reader_ = std::jthread([&loop, &self = *process, pid, handlers = std::move(handlers)] {
     while (std::optional<ShardMessage> message = ReceiveShardMessage(self.socket_.get())) {
-      loop.Post([handler = handlers.on_message, message = *std::move(message)] { handler(message); });
+      loop.Post(
+          [handler = handlers.on_message, message = *std::move(message)] { handler(message); });
     }
     siginfo_t exit_info{};
     TEMP_FAILURE_RETRY(waitid(P_PID, pid, &exit_info, WEXITED | WNOWAIT));

@@ -86,7 +86,8 @@ void ShardSupervisor::AddRoutes(HttpServer& http) {
         [this, path](HttpServer::Responder respond) { StartRequest(path, std::move(respond)); },
         password);
   };
-  for (const char* path : {"/livez", "/readyz", "/readyz/replicated"}) add_route(path, Role::kNone, {});
+  for (const char* path : {"/livez", "/readyz", "/readyz/replicated"})
+    add_route(path, Role::kNone, {});
   add_route("/metrics", Role::kAdmin, http.credentials().metrics_password);
 }
 

@@ -163,14 +163,13 @@ class Release:
         return self.containers.start_process(name, command, environment)
 
     def run_hook(self, name, hook):
-        action = self.pods[name]["containers"][0].get("lifecycle", {}).get(hook, {})
-        if "exec" in action:
-            assert self.run_command(name, action["exec"]["command"]).wait(120) == 0
+        command = self.pods[name]["containers"][0]["lifecycle"][hook]["exec"]["command"]
+        exit_code = self.run_command(name, command).wait(120)
+        assert exit_code == 0, (self.containers.directory / f"{name}.log").read_text()
 
     def start_pod(self, name):
         arguments = self.pods[name]["containers"][0]["args"]
         self.processes[name] = self.run_command(name, ["pairkv", *arguments])
-        self.run_hook(name, "postStart")
 
     def passes_probe(self, name, probe="readinessProbe"):
         container = self.pods[name]["containers"][0]

@@ -29,11 +29,7 @@ spec:
           lifecycle:
             preStop:
               exec:
-                command: [sh, -c, "exec pairkv admin drain $PAIRKV_ID --timeout={{ .Values.nodes.drainTimeoutSeconds }} {{ $admin }}"]
-            # A hook that fails or blocks would keep the node from starting.
-            postStart:
-              exec:
-                command: [sh, -c, "(until pairkv admin undrain $PAIRKV_ID {{ $admin }}; do sleep 1; done) >/dev/null 2>&1 &"]
+                command: [sh, -c, "exec pairkv admin drain $PAIRKV_ID --until-restart --timeout={{ .Values.nodes.drainTimeoutSeconds }} {{ $admin }}"]
           {{- include "pairkv.container" $node | nindent 10 }}
             - {name: PAIRKV_ID, valueFrom: {fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}}}
             - {name: PAIRKV_ZONE, valueFrom: {fieldRef: {fieldPath: "metadata.labels['topology.kubernetes.io/zone']"}}}
