@@ -82,7 +82,7 @@ void Call::DescribeDelays(Result& result) const {
 }
 
 void Call::CancelRetry() {
-  if (entry_.pending_hook.is_linked() || entry_.credit_hook.is_linked()) {
+  if (entry_.pending_hook.is_linked() || entry_.credit_position.node != kNoNode) {
     context_.calls.EndWait(*this);
   }
   if (retry_timer_ != 0) context_.runtime.Cancel(std::exchange(retry_timer_, 0));

@@ -99,7 +99,7 @@ class Call {
 
  private:
   CallContext& context_;
-  CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this), ListHook<Call>(this)};
+  CallTable::Entry entry_{ListHook<Call>(this), ListHook<Call>(this)};
   const Time start_time_;
   Time deadline_;
   Runtime::TimerId retry_timer_ = 0;

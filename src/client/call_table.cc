@@ -27,7 +27,7 @@ void CallTable::AddCall(std::unique_ptr<Call> owned_call) {
   AdmissionGroup* group = call.GetAdmissionGroup();
   if (group == nullptr || group->unfinished_count++ == 0) {
     ++unfinished_count_;
-    credit_queue_.backlog().RecordArrival();
+    credit_queue_.counter().RecordArrival();
   }
   WatchDeadline(call.deadline());
   is_starting_calls_ = true;
@@ -77,17 +77,16 @@ void CallTable::MarkFinished(Call& call) {
   PAIRKV_CHECK(!std::exchange(entry.is_finished, true), "a call has finished twice; age_ms={}",
                ToMilliseconds(runtime_.GetTime() - call.start_time()));
   AdmissionGroup* group = call.GetAdmissionGroup();
-  BacklogMonitor& backlog = credit_queue_.backlog();
   if (group == nullptr || --group->unfinished_count == 0) {
     --unfinished_count_;
-    if (!entry.is_refused) backlog.RecordCompletion(runtime_.GetTime());
+    if (!entry.is_refused) credit_queue_.counter().RecordCompletion(runtime_.GetTime());
   }
   EndWait(call);
   if (is_starting_calls_ || entry.is_refused) [[unlikely]] {
     refused_.PushBack(entry.hook);
     if (refused_timer_ != 0) return;
     const Duration delay =
-        backlog.is_refusing() ? options_.tuning.client.credit.refusal_delay : Duration::zero();
+        credit_queue_.IsRefusing() ? options_.tuning.client.credit.refusal_delay : Duration::zero();
     refused_timer_ = runtime_.Schedule(delay, [this] {
       refused_timer_ = 0;
       DeliverResults(refused_);
@@ -124,6 +123,10 @@ void CallTable::RequestCredit(NodeId node) {
   }
 }
 
+void CallTable::SendLoadReport(NodeId node, const CallCounts& counts) {
+  if (NodeLink* link = links_.FindLink(node)) link->SendLoadReport(counts);
+}
+
 // The last eighth is kept for healthy pairs, since calls to a failed one leave only at a timeout.
 bool CallTable::WouldBlockHealthyCalls(const Call& call) const {
   const size_t max_count = options_.max_pending_calls;
@@ -131,17 +134,14 @@ bool CallTable::WouldBlockHealthyCalls(const Call& call) const {
          call.NeedsSuspectBucket();
 }
 
-bool CallTable::ReserveSpace(const Call& call) {
-  if (WouldBlockHealthyCalls(call)) return false;
-  if (unfinished_count_ <= options_.max_pending_calls) return true;
-  credit_queue_.RecordLostCall();
-  return false;
+bool CallTable::HasSpace(const Call& call) const {
+  return unfinished_count_ <= options_.max_pending_calls && !WouldBlockHealthyCalls(call);
 }
 
 bool CallTable::AdmitCall(const Call& call) {
   AdmissionGroup* group = call.GetAdmissionGroup();
-  if (group == nullptr) return ReserveSpace(call);
-  if (!group->is_admitted) group->is_admitted = ReserveSpace(call);
+  if (group == nullptr) return HasSpace(call);
+  if (!group->is_admitted) group->is_admitted = HasSpace(call);
   // The pairs of a commit have just answered its reads.
   return *group->is_admitted && (call.IsContinuation() || !WouldBlockHealthyCalls(call));
 }

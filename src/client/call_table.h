@@ -22,7 +22,7 @@ class CallTable final : private CreditQueue::Handler {
   struct Entry {
     ListHook<Call> hook;
     ListHook<Call> pending_hook;
-    ListHook<Call> credit_hook;  // In the CreditQueue.
+    CreditQueue::Position credit_position;
     bool is_started = false;
     bool is_refused = false;
     bool is_finished = false;
@@ -36,9 +36,7 @@ class CallTable final : private CreditQueue::Handler {
   void AddCall(std::unique_ptr<Call> call);
   // Every call waits until this has been called for the first map.
   void SetNodeCount(size_t node_count);
-  void SetCredit(NodeId node, uint32_t calls_per_second) {
-    credit_queue_.SetCredit(node, calls_per_second);
-  }
+  void SetCredit(NodeId node, const Credit& credit) { credit_queue_.SetCredit(node, credit); }
   // For a call that a node has refused. If one of its nodes limits the client, returns true, and
   // calls Call::Retry once it has credit.
   bool TryRequeueCall(Call& call);
@@ -55,11 +53,12 @@ class CallTable final : private CreditQueue::Handler {
   void RunCall(Call& call) override;
   void RefuseCall(Call& call) override;
   void RequestCredit(NodeId node) override;
+  void SendLoadReport(NodeId node, const CallCounts& counts) override;
+  size_t CountUnfinishedCalls() const override { return unfinished_count_; }
 
   bool WouldBlockHealthyCalls(const Call& call) const;
-  // Returns false if the table has no space for `call`.
-  bool ReserveSpace(const Call& call);
-  // As ReserveSpace, but an AdmissionGroup needs space only once.
+  bool HasSpace(const Call& call) const;
+  // As HasSpace, but an AdmissionGroup needs space only once.
   bool AdmitCall(const Call& call);
   void SubmitPendingCalls();
   void WatchDeadline(Time deadline);

@@ -86,9 +86,7 @@ class ClientCoreImpl final : public ClientCore, private Dispatcher::Observer {
 
   void OnMapChanged() override { calls_.SetNodeCount(GetMap().nodes().size()); }
 
-  void OnCredit(NodeId node, uint32_t calls_per_second) override {
-    calls_.SetCredit(node, calls_per_second);
-  }
+  void OnCredit(NodeId node, const Credit& credit) override { calls_.SetCredit(node, credit); }
 
   void OnDisconnected() override {
     ++context_.disconnection_count;

@@ -51,7 +51,7 @@ struct ClientCoreOptions {
   // A read of several buckets counts two requests for each, and then uses a ReadBatch.
   size_t min_load_for_parallel_confirmation = 2;
   OneRoundOptions one_round;
-  // A call may wait this long for the credit of an overloaded node. See BacklogMonitor.
+  // A call may wait this long for the credit of an overloaded node. See RefusalPolicy.
   Duration max_queue_delay = std::chrono::milliseconds(250);
   // Connects to every node as soon as the map names it, instead of on first use. It saves each
   // first request a handshake, and is off because an idle client would hold a socket on every

@@ -21,7 +21,7 @@ class Dispatcher final : private NodeLink::Handler {
    public:
     virtual ~Observer() = default;
     virtual void OnMapChanged() = 0;
-    virtual void OnCredit(NodeId node, uint32_t calls_per_second) = 0;
+    virtual void OnCredit(NodeId node, const Credit& credit) = 0;
     // The last open link to a node has closed.
     virtual void OnDisconnected() = 0;
     virtual void OnSeedFailed(const std::string& address, const absl::Status& reason) = 0;
@@ -70,8 +70,8 @@ class Dispatcher final : private NodeLink::Handler {
   void OnLinkReady(NodeLink& link) override;
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;
-  void OnCredit(NodeLink& link, uint32_t calls_per_second) override {
-    if (link.node() != kNoNode) observer_.OnCredit(link.node(), calls_per_second);
+  void OnCredit(NodeLink& link, const Credit& credit) override {
+    if (link.node() != kNoNode) observer_.OnCredit(link.node(), credit);
   }
   void OnMapReply(NodeLink& link, const MapReply& reply) override {
     routes_.ApplyReply(link, reply);

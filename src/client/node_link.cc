@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "client/backoff.h"
-#include "protocol/credit.h"
 #include "protocol/incarnation_tags.h"
 #include "protocol/liveness_messages.h"
 #include "protocol/request_deadline.h"
@@ -49,7 +48,7 @@ void NodeLink::Disconnect() {
   ping_timer_.Stop();
   is_unresponsive_ = false;
   is_awaiting_map_ = false;
-  has_credit_ = false;
+  has_credit_ = accepts_load_reports_ = false;
 }
 
 void NodeLink::Connect() {
@@ -121,6 +120,10 @@ void NodeLink::Send(const Request& request) {
   if (request.mode == ExecuteMode::kRetriesFailedCheck) channel_->connection().SkipPacketSpacing();
 }
 
+void NodeLink::SendLoadReport(const CallCounts& counts) {
+  if (accepts_load_reports_) channel_->Send(LoadReport{counts});
+}
+
 // The last reply was stamped before it arrived, so the result is never later than `deadline`.
 void NodeLink::SendDeadline(uint64_t request_id, Time deadline) {
   const int64_t remaining_ms = ToMilliseconds(deadline - last_receive_time_);
@@ -174,14 +177,14 @@ bool NodeLink::OnMessage(Channel& channel, MessageType type, std::string_view pa
   if (type == Reply::kType) {
     Reply reply;
     if (!Decode(payload, reply) || reply.code > ReplyCode::kNotApplied) return false;
-    if (!std::exchange(has_credit_, true)) handler_.OnCredit(*this, 0);
+    if (!std::exchange(has_credit_, true)) handler_.OnCredit(*this, {});
     RecordNodeTime(reply.node_time_ms);
     handler_.OnReply(*this, reply);
     return true;
   }
   if (Credit credit; type == Credit::kType && Decode(payload, credit)) {
-    has_credit_ = true;
-    handler_.OnCredit(*this, credit.calls_per_second);
+    has_credit_ = accepts_load_reports_ = true;
+    handler_.OnCredit(*this, credit);
     return true;
   }
   MapReply reply;

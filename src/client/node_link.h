@@ -8,6 +8,7 @@
 #include "client/client_core.h"
 #include "protocol/channel.h"
 #include "protocol/client_messages.h"
+#include "protocol/credit.h"
 
 namespace pairkv {
 
@@ -21,7 +22,7 @@ class NodeLink final : private Channel::Handler {
     virtual void OnLinkClosed(NodeLink& link, const absl::Status& reason) = 0;
     virtual void OnReply(NodeLink& link, const Reply& reply) = 0;
     // See Credit. It is called before the first reply of each channel, too.
-    virtual void OnCredit(NodeLink& link, uint32_t calls_per_second) = 0;
+    virtual void OnCredit(NodeLink& link, const Credit& credit) = 0;
     virtual void OnMapReply(NodeLink& link, const MapReply& reply) = 0;
     // The map does not name the process that has answered, so its channel is closed. Returns true
     // to get its whole map first.
@@ -81,6 +82,8 @@ class NodeLink final : private Channel::Handler {
   // From now on, PrepareToSend allows no request on an unverified channel.
   void RequireVerification() { requires_verification_ = true; }
   void Send(const Request& request);
+  // Does nothing unless this channel has had a Credit, so an older node gets none.
+  void SendLoadReport(const CallCounts& counts);
   // Precedes Send.
   void SendDeadline(uint64_t request_id, Time deadline);
   // For a request that gets no reply, and whose loss the node recovers from by itself. If
@@ -123,6 +126,7 @@ class NodeLink final : private Channel::Handler {
   bool wait_for_change_ = false;
   bool has_failed_ = false;
   bool has_credit_ = false;  // OnCredit has been called for this channel.
+  bool accepts_load_reports_ = false;
   uint32_t failure_count_ = 0;
   Time next_connect_time_{};
   ByteBuffer lazy_output_;

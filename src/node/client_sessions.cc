@@ -81,6 +81,10 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
     case MessageType::kRequestDeadline:
       return DecodeAndHandle<RequestDeadline>(
           payload, [&](const RequestDeadline& deadline) { return RecordDeadline(deadline); });
+    case MessageType::kLoadReport:
+      return DecodeAndHandle<LoadReport>(payload, [&](const LoadReport& report) {
+        owner_.backlog_.AddReport(owner_.context_.runtime.GetTime(), report);
+      });
     case MessageType::kMapRequest:
       // A ClusterProbe has generation 0. It announces no tags, and sends no Request.
       if (const absl::Status status = CheckAcceptsIncarnationTags(channel.remote());
@@ -162,7 +166,7 @@ void ClientSessions::Session::UpdateCredit() {
   const AdmissionController& admission = owner_.admission_;
   if (std::exchange(credit_revision_, admission.revision()) != admission.revision() &&
       channel_->AcceptsCredits()) [[unlikely]] {
-    channel_->Send(Credit{admission.rate()});
+    channel_->Send(Credit{admission.rate(), owner_.backlog_.is_overloaded()});
   }
 }
 

@@ -10,6 +10,7 @@
 #include "node/map_publisher.h"
 #include "node/session_buffers.h"
 #include "policy/admission_controller.h"
+#include "policy/backlog_monitor.h"
 #include "protocol/request_deadline.h"
 #include "transaction/responder.h"
 
@@ -111,6 +112,7 @@ class ClientSessions final : public Responder,
   absl::flat_hash_map<uint64_t, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<uint64_t, uint64_t> session_by_client_;
   AdmissionController admission_{context_.tuning.admission, *this};
+  BacklogMonitor backlog_;
   SessionBuffers buffers_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
   ClientMapPublisher map_publisher_;

@@ -9,7 +9,7 @@ namespace {
 // A client learns a new rate with its next reply, which takes about 40 ms if there are a thousand.
 // Higher gains oscillate with that lag.
 constexpr double kCreditLagSeconds = 0.04;
-constexpr double kProportionalGain = 0.14;
+constexpr double kProportionalGain = 0.25;
 constexpr double kIntegralGainPerSecond = 1;
 constexpr double kMaxError = 1.5;
 constexpr double kMinError = -1;

@@ -6,7 +6,7 @@
 
 namespace pairkv {
 
-// See CreditTable and BacklogMonitor.
+// See CreditTable and RefusalPolicy.
 struct CreditTuning {
   // The credit of a new client at each node, until the node's first reply.
   uint32_t initial_call_count = 16;
@@ -15,8 +15,8 @@ struct CreditTuning {
   Duration lifetime = std::chrono::milliseconds(500);
   // How long a client refuses calls before it confirms that its backlog would still grow.
   Duration refusal_duration = std::chrono::seconds(4);
-  // A backlog that arises although the load has not risen is not refused for this long.
-  Duration max_capacity_loss_duration = std::chrono::seconds(4);
+  // Of a client's LoadReports to one node, which only accompany requests.
+  Duration report_interval = std::chrono::milliseconds(100);
   // The longest delay of a refusal's callback, which is the backoff of callers that repeat at once.
   Duration refusal_delay = std::chrono::milliseconds(4);
 };
@@ -41,7 +41,7 @@ struct ClientTuning {
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay,
-                               credit.max_capacity_loss_duration, overdue_age, response_timeout,
+                               credit.report_interval, overdue_age, response_timeout,
                                repeat_interval, max_conflict_backoff_factor, suspension_duration,
                                max_one_round_latency, max_outcome_delay);
     randomizer.DrawParameter(credit.initial_call_count, 1, 8);

@@ -10,28 +10,41 @@ using Seconds = std::chrono::duration<double>;
 // A bucket holds this many tokens, plus those of kBurstDuration. Its debt is at most twice that.
 constexpr double kMinBurstCount = 3;
 constexpr Seconds kBurstDuration = std::chrono::milliseconds(5);
-constexpr double kSurplusShare = 2.0 / 3;  // Of a full bucket.
+// What a prompt call takes from the bucket of the late ones, and that bucket's greatest debt as a
+// multiple of its size.
+constexpr double kPromptCallCost = 1.5;
+constexpr double kMaxLateDebtFactor = 5;
 
 }  // namespace
 
 void CreditTable::ResetCredits(size_t node_count, Time now) {
   last_expiry_time_ = now + tuning_.lifetime;
-  credits_.assign(node_count, {static_cast<double>(tuning_.initial_rate),
-                               static_cast<double>(tuning_.initial_call_count - 1), now,
-                               last_expiry_time_, /*is_initial=*/true});
+  credits_.assign(node_count, {.rate = static_cast<double>(tuning_.initial_rate),
+                               .balance = static_cast<double>(tuning_.initial_call_count - 1),
+                               .update_time = now,
+                               .expiry_time = last_expiry_time_,
+                               .is_initial = true});
 }
 
-void CreditTable::SetRate(NodeId node, uint32_t rate, Time now, double initial_debt) {
+void CreditTable::SetRate(NodeId node, uint32_t rate, bool is_overloaded, Time now,
+                          double initial_debt) {
   if (node >= credits_.size()) credits_.resize(node + 1);
   Credit& credit = credits_[node];
   if (rate == 0) {
     credit = {};
     return;
   }
-  const bool is_new = credit.is_initial || !HasLimit(node, now);
-  last_expiry_time_ = now + tuning_.lifetime;
-  credit = {static_cast<double>(rate), is_new ? -initial_debt : GetBalance(credit, now), now,
-            last_expiry_time_};
+  counter_.RecordLimit();
+  if (credit.is_initial || !HasLimit(node, now)) {
+    credit = {.balance = -initial_debt,
+              .update_time = now,
+              .report_time = now,
+              .reported_counts = counter_.GetCounts(now)};
+  }
+  AddTokens(credit, now);
+  credit.rate = rate;
+  credit.is_overloaded = is_overloaded;
+  credit.expiry_time = last_expiry_time_ = now + tuning_.lifetime;
 }
 
 NodeId CreditTable::FindLimitingNode(std::span<const NodeId> nodes, Time now) const {
@@ -44,22 +57,35 @@ NodeId CreditTable::FindLimitingNode(std::span<const NodeId> nodes, Time now) co
   return result;
 }
 
-Duration CreditTable::GetWaitDuration(NodeId node, Time now, bool needs_surplus) const {
+Duration CreditTable::GetWaitDuration(NodeId node, Time now, Priority priority) const {
   if (!HasLimit(node, now)) return Duration::zero();
   const Credit& credit = credits_[node];
-  const double deficit =
-      (needs_surplus ? kSurplusShare * GetMaxBalance(credit) : 0) - GetBalance(credit, now);
-  return std::clamp(std::chrono::ceil<Duration>(Seconds(deficit / credit.rate)), Duration::zero(),
-                    credit.expiry_time - now);
+  const double balance = priority == Priority::kPrompt
+                             ? credit.balance
+                             : std::min(credit.balance, credit.late_balance);
+  const Time time =
+      credit.update_time + std::chrono::ceil<Duration>(Seconds(-balance / credit.rate));
+  return std::clamp(time, now, credit.expiry_time) - now;
 }
 
-void CreditTable::ChargeCall(std::span<const NodeId> nodes, Time now, double token_count) {
-  for (const NodeId node : nodes) {
-    if (!HasLimit(node, now)) continue;
-    Credit& credit = credits_[node];
-    credit.balance = std::max(GetBalance(credit, now) - token_count, -2 * GetMaxBalance(credit));
-    credit.update_time = now;
-  }
+void CreditTable::ChargeCall(NodeId node, Time now, Priority priority) {
+  if (!HasLimit(node, now)) return;
+  Credit& credit = credits_[node];
+  AddTokens(credit, now);
+  const double max_balance = GetMaxBalance(credit);
+  credit.balance = std::max(credit.balance - 1, -2 * max_balance);
+  credit.late_balance =
+      std::max(credit.late_balance - (priority == Priority::kPrompt ? kPromptCallCost : 1),
+               -kMaxLateDebtFactor * max_balance);
+}
+
+std::optional<CallCounts> CreditTable::TakeReport(NodeId node, Time now) {
+  if (!HasLimit(node, now)) return std::nullopt;
+  Credit& credit = credits_[node];
+  if (credit.is_initial || now - credit.report_time < tuning_.report_interval) return std::nullopt;
+  credit.report_time = now;
+  const CallCounts counts = counter_.GetCounts(now);
+  return counts - std::exchange(credit.reported_counts, counts);
 }
 
 double CreditTable::GetMaxBalance(const Credit& credit) const {
@@ -67,9 +93,10 @@ double CreditTable::GetMaxBalance(const Credit& credit) const {
                            : kMinBurstCount + credit.rate * kBurstDuration.count();
 }
 
-double CreditTable::GetBalance(const Credit& credit, Time now) const {
-  return std::min(credit.balance + credit.rate * Seconds(now - credit.update_time).count(),
-                  GetMaxBalance(credit));
+void CreditTable::AddTokens(Credit& credit, Time now) const {
+  const double count = credit.rate * Seconds(now - std::exchange(credit.update_time, now)).count();
+  credit.balance = std::min(credit.balance + count, GetMaxBalance(credit));
+  credit.late_balance = std::min(credit.late_balance + count, GetMaxBalance(credit));
 }
 
 }  // namespace pairkv

@@ -52,6 +52,7 @@ enum class MessageType : uint8_t {
   kUnreachableReport = 72,
   // credit.h
   kCredit = 80,
+  kLoadReport = 81,
   // agent/: the payload is a Protobuf message.
   kControl = 40,
   // snapshot/messages.h

@@ -5,7 +5,6 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
-#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -165,7 +164,6 @@ TEST_F(OverloadScenario, CapacityIsTight) {
 struct Overload {
   size_t client_count = 0;
   double load = 0;
-  bool has_slow_calls = false;  // A known issue.
 };
 
 class OpenLoopScenario : public OverloadScenario, public testing::WithParamInterface<Overload> {};
@@ -190,22 +188,15 @@ TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
   for (const Totals* totals : {&steady, &sustained}) {
     EXPECT_LT(totals->slow_failure_count, 0.02 * totals->failed_count);
     EXPECT_LT(totals->late_count, (totals->read_count + totals->trade_count) / 100);
+    EXPECT_LT(totals->max_latency, 125ms);
   }
-  EXPECT_LT(steady.max_latency, 125ms);
   EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
   ExpectNoFailover();
-  if (GetParam().has_slow_calls) {
-    EXPECT_LT(sustained.max_latency, 300ms);
-    ExpectKnownIssue(sustained.max_latency >= 125ms, "a long overload has a few slow calls");
-  } else {
-    EXPECT_LT(sustained.max_latency, 125ms);
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
-                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5, true},
-                                         Overload{60, 3}, Overload{60, 10},
-                                         Overload{200, 3, true}));
+                         testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5},
+                                         Overload{60, 3}, Overload{60, 10}, Overload{200, 3}));
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
   ConnectClients(60);

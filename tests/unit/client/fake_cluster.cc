@@ -80,7 +80,7 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
                          request.bucket, request.epoch, std::string(request.body), request.mode});
     return true;
   }
-  if (type == MessageType::kRequestDeadline) return true;
+  if (type == MessageType::kRequestDeadline || type == MessageType::kLoadReport) return true;
   if (type == MessageType::kUnreachableReport) {
     ++report_count_;
     return true;
