@@ -48,7 +48,8 @@ std::optional<BackupNumber> ParseBackupNumber(std::string_view name) {
 
 // The checksum covers the version, so that damage is not reported as a later format.
 std::string EncodeManifest(const BackupManifest& manifest) {
-  const std::string body = EncodeToString(kBackupFormatVersion, manifest);
+  std::string body = EncodeToString(kBackupFormatVersion, manifest);
+  for (const BucketEntry& entry : manifest.entries) body += EncodeToString(entry.max_version);
   return FormatManifestHeader(body) + body;
 }
 
@@ -64,7 +65,10 @@ absl::StatusOr<BackupManifest> DecodeManifest(std::string_view bytes) {
         "it has backup format {}, and this program reads 1 to {}", version, kBackupFormatVersion));
   }
   BackupManifest manifest;
-  if (!Decode(decoder.remaining(), manifest) || !HasValidBuckets(manifest) ||
+  if (decoder.Read(manifest) && version >= 3) {
+    for (BucketEntry& entry : manifest.entries) decoder.Read(entry.max_version);
+  }
+  if (!decoder.ok() || !decoder.empty() || !HasValidBuckets(manifest) ||
       manifest.data_files.empty()) {
     return absl::DataLossError("it is malformed");
   }

@@ -13,7 +13,7 @@
 namespace pairkv {
 
 // This program reads every version from 1 to this one.
-inline constexpr uint32_t kBackupFormatVersion = 2;
+inline constexpr uint32_t kBackupFormatVersion = 3;
 
 using BackupNumber = uint32_t;  // Counts the backups of one directory, from 1.
 
@@ -43,6 +43,9 @@ struct BucketEntry {
   uint64_t delta_bytes = 0;
   RecordTotals totals;
   ChangeCursor cursor;
+  // As in SnapshotSummary, which locates the backup in the feed. It is 0 before version 3, and the
+  // manifest stores it after its other fields.
+  uint64_t max_version = 0;
   PAIRKV_FIELDS(bucket, head, first_file, delta_count, delta_bytes, totals, cursor)
   bool operator==(const BucketEntry&) const = default;
 };

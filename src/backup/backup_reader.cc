@@ -31,6 +31,17 @@ std::optional<uint64_t> FindTokenTimeMs(const std::vector<EncodedRecord>& record
 
 }  // namespace
 
+void BucketRecords::ReplaceRecords(const std::vector<EncodedRecord>& newer_records) {
+  if (newer_records.empty()) return;
+  absl::flat_hash_set<std::string_view> keys;
+  keys.reserve(newer_records.size());
+  for (const EncodedRecord& record : newer_records) keys.insert(record.key);
+  std::erase_if(records, [&](const EncodedRecord& record) { return keys.contains(record.key); });
+  for (const EncodedRecord& record : newer_records) {
+    if (!record.is_tombstone()) records.push_back(record);
+  }
+}
+
 absl::StatusOr<BucketRecords> ReadSegmentChain(BackupStorage& storage, const BucketEntry& entry) {
   BucketRecords result;
   RecordTotals totals;
@@ -162,10 +173,6 @@ absl::StatusOr<BackupReader> BackupReader::Open(BackupStorage& storage,
 
 absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   PAIRKV_TRY_VALUE(result, ReadSegmentChain(*storage_, manifest_.entries[bucket]));
-  if (manifest_.unproven_buckets.empty() && HasIncompleteRestore(result.records)) {
-    return absl::DataLossError(fmt::format(
-        "backup {} was taken during an incomplete restore of bucket {}", manifest_.number, bucket));
-  }
   const auto overlay =
       std::ranges::lower_bound(manifest_.overlays, bucket, {}, &BucketOverlay::bucket);
   const bool has_overlay = overlay != manifest_.overlays.end() && overlay->bucket == bucket;
@@ -174,17 +181,29 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   if (!overlay_records) {
     return absl::DataLossError(fmt::format("the overlay of bucket {} is malformed", bucket));
   }
+  result.ReplaceRecords(*overlay_records);
+  if (apply_later_changes_) PAIRKV_TRY(apply_later_changes_(bucket, result));
+  if (manifest_.unproven_buckets.empty() && HasIncompleteRestore(result.records)) {
+    return absl::DataLossError(
+        fmt::format("{} during an incomplete restore of bucket {}",
+                    apply_later_changes_ ? "that time is"
+                                         : fmt::format("backup {} was taken", manifest_.number),
+                    bucket));
+  }
   const std::optional<uint64_t> token_time_ms = FindTokenTimeMs(result.records);
   result.token_time_ms = token_time_ms.value_or(static_cast<uint64_t>(manifest_.unix_time_ms));
   if (!token_time_ms) result.min_token_ttl_ms = kMinAssumedTokenTtlMs;
-  absl::flat_hash_set<std::string_view> removed_keys{kRestoreStateKey, kTokenTimeKey};
-  for (const EncodedRecord& record : *overlay_records) removed_keys.insert(record.key);
-  std::erase_if(result.records,
-                [&](const EncodedRecord& record) { return removed_keys.contains(record.key); });
-  for (const EncodedRecord& record : *overlay_records) {
-    if (!record.is_tombstone()) result.records.push_back(record);
-  }
+  std::erase_if(result.records, [](const EncodedRecord& record) {
+    return record.key == kRestoreStateKey || record.key == kTokenTimeKey;
+  });
   return std::move(result);
+}
+
+void BackupReader::AddLaterChanges(LaterChanges changes) {
+  manifest_.id = changes.id;
+  manifest_.unix_time_ms = changes.unix_time_ms;
+  manifest_.max_version = changes.max_version;
+  apply_later_changes_ = std::move(changes.apply);
 }
 
 std::optional<BackupNumber> BackupReader::FindBackupNumber(uint64_t id) const {

@@ -3,6 +3,7 @@
 #define PAIRKV_BACKUP_BACKUP_READER_H_
 
 #include <deque>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,6 +20,9 @@ struct BucketRecords {
   // From BackupReader::ReadBucket: the time of the backup on the clock of the tokens' expiry times.
   uint64_t token_time_ms = 0;
   uint64_t min_token_ttl_ms = 1;  // Higher if `token_time_ms` may include outages.
+
+  // Replaces the records of the keys in `newer_records`, or deletes them for a tombstone.
+  void ReplaceRecords(const std::vector<EncodedRecord>& newer_records);
 };
 
 // Merges the chain of `entry`, and checks it against the checksums and against `entry.totals`.
@@ -38,6 +42,14 @@ absl::Status CheckDataFileSize(const BackupStorage::FileSizes& files, const Data
 absl::Status CheckDataFileChecksum(BackupStorage& storage, const DataFileInfo& info,
                                    absl::FunctionRef<void(uint64_t)> on_read);
 
+// Changes that follow a backup, and what they make of the BackupManifest fields of the same names.
+struct LaterChanges {
+  uint64_t id = 0;
+  int64_t unix_time_ms = 0;
+  uint64_t max_version = 0;
+  std::function<absl::Status(BucketId, BucketRecords&)> apply;  // Thread-safe.
+};
+
 class BackupReader {
  public:
   // Without `number`, opens the newest backup, and fails if that is damaged. `storage` outlives the
@@ -54,6 +66,8 @@ class BackupReader {
   // Returns the keys and tokens of `bucket`, with its overlay. The records borrow from the reader.
   // It is thread-safe if BackupStorage::ReadBytes is.
   absl::StatusOr<BucketRecords> ReadBucket(BucketId bucket) const;
+  // Makes the reader describe and return the state after `changes`.
+  void AddLaterChanges(LaterChanges changes);
   // Searches the readable manifests of the directory for BackupManifest::id.
   std::optional<BackupNumber> FindBackupNumber(uint64_t id) const;
 
@@ -64,6 +78,7 @@ class BackupReader {
   BackupManifest manifest_;
   size_t changed_entry_count_ = 0;
   size_t parent_count_ = 0;
+  std::function<absl::Status(BucketId, BucketRecords&)> apply_later_changes_;
 };
 
 }  // namespace pairkv

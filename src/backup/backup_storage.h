@@ -30,6 +30,7 @@ class BackupStorage {
   virtual absl::Status SyncFile(const std::string& name) = 0;
   // Atomic and durable.
   virtual absl::Status RenameFile(const std::string& from, const std::string& to) = 0;
+  // Succeeds if the file is missing.
   virtual absl::Status RemoveFile(const std::string& name) = 0;
 };
 

@@ -91,6 +91,7 @@ absl::Status BackupWriter::AddBucket(BucketId bucket, bool is_delta, std::string
   PAIRKV_TRY(AppendSegment(entry, delta ? *delta : records));
   entry.totals = summary.totals;
   entry.cursor = summary.cursor;
+  entry.max_version = summary.max_version;
   summaries_[bucket] = std::move(summary);
   return absl::OkStatus();
 }

@@ -89,7 +89,8 @@ class DirectoryStorage final : public BackupStorage {
   absl::Status RemoveFile(const std::string& name) override {
     output_path_.clear();
     const std::string path = directory_ / name;
-    return CheckResult(unlink(path.c_str()), "remove", path);
+    if (unlink(path.c_str()) == 0 || errno == ENOENT) return absl::OkStatus();
+    return MakeFileError("remove", path);
   }
 
  private:
@@ -136,7 +137,7 @@ absl::StatusOr<std::unique_ptr<BackupStorage>> OpenStorageForWriting(
     if (flock(file.get(), LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
     if (errno != EWOULDBLOCK) return MakeFileError("lock", directory);
     return absl::UnavailableError(
-        fmt::format("another process is writing a backup to {}", directory.string()));
+        fmt::format("another process is writing a backup or a feed to {}", directory.string()));
   };
   PAIRKV_TRY(lock_timeout > Duration::zero() ? RetryUntilReady(lock_timeout, try_lock)
                                              : try_lock());

@@ -2,11 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <utility>
 
-#include "cluster/files.h"
 #include "cluster/status_macros.h"
 #include "pairkv/operation.h"
 #include "runtime/file_operations.h"
@@ -38,13 +36,10 @@ absl::StatusOr<ImportSpool> ImportSpool::Create(std::function<void(size_t)> on_p
   ImportSpool spool;
   spool.on_progress_ = std::move(on_progress);
   spool.get_unix_time_ms_ = std::move(get_unix_time_ms);
+  PAIRKV_TRY_VALUE(file, CreateTemporaryFile());
+  spool.file_ = std::move(file);
   std::error_code error;
   spool.directory_ = std::filesystem::temp_directory_path(error);
-  PAIRKV_TRY(ConvertFileError(error, "use the directory in", "TMPDIR"));
-  std::string path = spool.directory_ + "/pairkv-import-XXXXXX";
-  spool.file_.reset(fdopen(mkstemp(path.data()), "w+"));
-  if (spool.file_ == nullptr) return MakeFileError("create a temporary file in", spool.directory_);
-  unlink(path.c_str());
   return spool;
 }
 

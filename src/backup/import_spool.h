@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "absl/status/statusor.h"
+#include "backup/temporary_file.h"
 #include "common/codec.h"
 
 namespace pairkv {
@@ -24,7 +25,8 @@ struct ImportedKey {
   uint64_t expiry_ms = 0;     // Unix time; 0 for none.
   std::string value;          // Of a string.
   std::vector<Field> fields;  // Not empty for a hash.
-  PAIRKV_FIELDS(key, expiry_ms, value, fields)
+  bool is_absent = false;     // The write deletes the key.
+  PAIRKV_FIELDS(key, expiry_ms, value, fields, is_absent)
 };
 
 class ImportSpool {
@@ -49,7 +51,7 @@ class ImportSpool {
  private:
   ImportSpool() = default;
 
-  std::unique_ptr<std::FILE, int (*)(std::FILE*)> file_{nullptr, std::fclose};
+  TemporaryFile file_{nullptr, std::fclose};
   std::string directory_;
   std::function<void(size_t)> on_progress_;
   std::function<int64_t()> get_unix_time_ms_;

@@ -82,6 +82,7 @@ void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
     batches.back().byte_count += key.key.size() + operation.field.size() + operation.value.size();
     batches.back().operations.push_back(std::move(operation));
   };
+  if (key.is_absent) return add_operation({OpCode::kDelete});
   const auto expiry_ms = static_cast<int64_t>(key.expiry_ms);
   if (key.fields.empty()) {
     return add_operation({OpCode::kSet, kAbsoluteTime, {}, {}, std::move(key.value), expiry_ms});

@@ -6,6 +6,7 @@
 #include <bit>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <utility>
 
 #include "absl/strings/escaping.h"
 #include "cluster/status_macros.h"
@@ -40,17 +41,18 @@ bool IsUtf8(std::string_view bytes) {
   return true;
 }
 
-std::string FormatFields(const EncodedRecord& record) {
+void AppendFields(const EncodedRecord& record, std::string& output) {
   bool has_text_names = true;
   record.VisitFields(
       [&](std::string_view name, std::string_view) { has_text_names &= IsUtf8(name); });
-  std::string text;
+  char separator = has_text_names ? '{' : '[';
   record.VisitFields([&](std::string_view name, std::string_view value) {
-    text += text.empty() ? "" : ",";
-    text += has_text_names ? fmt::format("{}:{}", FormatJsonBytes(name), FormatJsonBytes(value))
-                           : fmt::format("[{},{}]", FormatJsonBytes(name), FormatJsonBytes(value));
+    output += std::exchange(separator, ',');
+    AppendJsonBytes(name, output += has_text_names ? "" : "[");
+    AppendJsonBytes(value, output += has_text_names ? ':' : ',');
+    output += has_text_names ? "" : "]";
   });
-  return has_text_names ? "{" + text + "}" : "[" + text + "]";
+  output += has_text_names ? '}' : ']';
 }
 
 absl::StatusOr<std::string> ParseBytes(const Json& json, std::string_view name) {
@@ -157,17 +159,35 @@ absl::Status ReadJsonLine(std::string_view line, ImportSpool& spool) {
 }  // namespace
 
 std::string FormatJsonBytes(std::string_view bytes) {
-  if (IsUtf8(bytes)) return Json(bytes).dump();
-  return fmt::format(R"({{"base64":"{}"}})", absl::Base64Escape({bytes.data(), bytes.size()}));
+  std::string text;
+  AppendJsonBytes(bytes, text);
+  return text;
+}
+
+void AppendJsonBytes(std::string_view bytes, std::string& output) {
+  if (!IsUtf8(bytes)) {
+    output.append(R"({"base64":")").append(absl::Base64Escape({bytes.data(), bytes.size()})) +=
+        "\"}";
+    return;
+  }
+  output += Json(bytes).dump();
+}
+
+void AppendJsonValue(const EncodedRecord& record, std::string& output) {
+  if (record.type == ValueType::kHash) {
+    AppendFields(record, output += R"("type":"hash","fields":)");
+  } else {
+    AppendJsonBytes(record.value, output += R"("type":"string","value":)");
+  }
+  if (record.expiry_ms != 0) output += fmt::format(R"(,"expires_at_ms":{})", record.expiry_ms);
 }
 
 std::string FormatJsonLine(const EncodedRecord& record) {
-  const bool is_hash = record.type == ValueType::kHash;
-  return fmt::format(
-      "{{\"key\":{},{}{}{}}}\n", FormatJsonBytes(UnescapeKey(record.key)),
-      is_hash ? R"("type":"hash","fields":)" : R"("type":"string","value":)",
-      is_hash ? FormatFields(record) : FormatJsonBytes(record.value),
-      record.expiry_ms == 0 ? "" : fmt::format(R"(,"expires_at_ms":{})", record.expiry_ms));
+  std::string line = R"({"key":)";
+  AppendJsonBytes(UnescapeKey(record.key), line);
+  AppendJsonValue(record, line += ',');
+  line += "}\n";
+  return line;
 }
 
 absl::Status ReadJsonLines(std::istream& input, const std::string& input_name, ImportSpool& spool) {

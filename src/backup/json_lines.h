@@ -15,6 +15,9 @@ namespace pairkv {
 std::string FormatJsonLine(const EncodedRecord& record);
 // Returns `bytes` as JSON: a string if they are UTF-8, and otherwise {"base64": ...}.
 std::string FormatJsonBytes(std::string_view bytes);
+void AppendJsonBytes(std::string_view bytes, std::string& output);
+// Appends the members of the line for `record` that follow its key.
+void AppendJsonValue(const EncodedRecord& record, std::string& output);
 
 // Adds every line of `input` to `spool`. An error names `input_name` and the line.
 absl::Status ReadJsonLines(std::istream& input, const std::string& input_name, ImportSpool& spool);

@@ -3,6 +3,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET cpp-httplib)
 
 pairkv_add_program(pairkv
+  pairkv_archive
   pairkv_backup
   pairkv_client
   pairkv_cluster

@@ -8,6 +8,7 @@
 #include "backup/directory_storage.h"
 #include "cli/backup_file_commands.h"
 #include "cli/commands.h"
+#include "cli/point_in_time.h"
 #include "cluster/status_macros.h"
 #include "monitoring/status_format.h"
 
@@ -30,7 +31,7 @@ struct CreateFlags {
 
 struct RestoreFlags {
   ConnectionOptions connection;
-  BackupSelection selection;
+  PointInTimeFlags point;
   bool accepts_unproven = false;
   uint32_t timeout_s = 60;
   bool is_quiet = false;
@@ -119,8 +120,8 @@ absl::Status RunRestorePhases(ClusterProbe& probe, const RestoreOptions& options
 
 absl::Status RunRestore(const RestoreFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
-  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
-  PAIRKV_TRY_VALUE(reader, OpenSelectedBackup(*storage, flags.selection));
+  PAIRKV_TRY_VALUE(point, OpenPointInTime(flags.point, {}, printer));
+  const BackupReader reader = point.CreateReader();
   const BackupManifest& manifest = reader.manifest();
   if (!manifest.unproven_buckets.empty() && !flags.accepts_unproven) {
     PrintUnprovenBuckets(manifest);
@@ -131,8 +132,8 @@ absl::Status RunRestore(const RestoreFlags& flags) {
   }
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
   PAIRKV_TRY(probe.FetchMap().status());
-  printer.PrintLine("restoring {}", DescribeBackup(manifest));
-  PAIRKV_TRY(VerifyBackup(reader, printer));
+  printer.PrintLine("restoring {}", point.Describe());
+  PAIRKV_TRY(VerifyBackup(point.backup.value(), printer));
 
   RestoreJob job(manifest, probe.loop().GenerateRandom());
   const ProgressTimer timer(probe.loop(), [&] {
@@ -144,19 +145,20 @@ absl::Status RunRestore(const RestoreFlags& flags) {
       RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s)}, reader, job);
   if (absl::IsUnavailable(status)) {
     return absl::UnavailableError(
-        fmt::format("{}; run the command with --backup {} to resume the restore",
-                    std::string(status.message()), manifest.number));
+        fmt::format("{}; run the command with --backup {}{} to resume the restore",
+                    std::string(status.message()), manifest.number,
+                    flags.point.time ? fmt::format(" --until {}", point.timestamp) : ""));
   }
   PAIRKV_TRY(status);
   const RestoreProgress progress = job.GetProgress();
   if (flags.connection.print_json) {
-    Json json = ConvertBackupToJson(manifest);
+    Json json = point.ConvertToJson();
     json.update({{"resumed", progress.is_resumed},
                  {"written_bytes", progress.written_bytes},
                  {"seconds", printer.GetElapsedSeconds()}});
     fmt::print("{}", FormatJson(json));
   } else {
-    fmt::print("restored {} in {:.1f} s{}\n", DescribeBackup(manifest), printer.GetElapsedSeconds(),
+    fmt::print("restored {} in {:.1f} s{}\n", point.Describe(), printer.GetElapsedSeconds(),
                progress.is_resumed ? fmt::format(", resumed after an interruption at bucket {}",
                                                  progress.first_bucket)
                                    : "");
@@ -186,7 +188,7 @@ void AddRestoreCommand(CLI::App& backup, int& exit_code) {
   CLI::App& command =
       *backup.add_subcommand("restore", "Fill an empty cluster from a backup, or resume that");
   RestoreFlags& flags = BindCommand(command, exit_code, RunRestore);
-  AddBackupSelection(command, flags.selection);
+  AddPointInTimeOptions(command, "--until", flags.point);
   AddConnectionOptions(command, flags.connection);
   command.add_flag("--accept-unproven", flags.accepts_unproven,
                    "Restore a backup from `recover` that has buckets not proven current");

@@ -14,6 +14,7 @@
 #include "backup/directory_storage.h"
 #include "backup/json_lines.h"
 #include "cli/commands.h"
+#include "cli/point_in_time.h"
 #include "cluster/status_macros.h"
 #include "monitoring/status_format.h"
 #include "protocol/keys.h"
@@ -25,11 +26,11 @@ namespace {
 using Json = nlohmann::ordered_json;
 
 struct FileFlags {
-  BackupSelection selection;
+  PointInTimeFlags point;  // Only export has a time.
   bool prints_json = false;
   bool is_quiet = false;
   bool is_quick = false;    // list
-  std::string key_prefix;   // export
+  KeySelection keys;        // export
   std::string output_file;  // export
 };
 
@@ -82,7 +83,7 @@ absl::Status CheckNoneDamaged(const std::vector<CatalogItem>& items) {
 
 absl::Status RunList(const FileFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
-  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
+  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.point.backup.directory));
   const CatalogCheck check =
       flags.is_quick ? CatalogCheck::kFileSizes : CatalogCheck::kFileChecksums;
   PAIRKV_TRY_VALUE(items, ReadCatalog(*storage, check, printer));
@@ -97,13 +98,13 @@ absl::Status RunList(const FileFlags& flags) {
 // Sets `json` to what it has checked so far.
 absl::Status VerifySelection(const FileFlags& flags, Json& json) {
   ProgressPrinter printer(flags.is_quiet);
-  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
-  PAIRKV_TRY_VALUE(reader, BackupReader::Open(*storage, flags.selection.number));
+  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.point.backup.directory));
+  PAIRKV_TRY_VALUE(reader, BackupReader::Open(*storage, flags.point.backup.number));
   json = ConvertBackupToJson(reader.manifest());
   PAIRKV_TRY(VerifyBackup(reader, printer));
   if (!flags.prints_json) fmt::print("{} is whole\n", DescribeBackup(reader.manifest()));
   PrintUnprovenBuckets(reader.manifest());
-  if (flags.selection.number) return absl::OkStatus();
+  if (flags.point.backup.number) return absl::OkStatus();
   PAIRKV_TRY_VALUE(items, ReadCatalog(*storage, CatalogCheck::kFileChecksums, printer));
   json["backups"] = ConvertCatalogToJson(items);
   PAIRKV_TRY(CheckNoneDamaged(items));
@@ -133,7 +134,7 @@ absl::StatusOr<size_t> WriteJsonLines(const BackupReader& reader, const FileFlag
   for (BucketId bucket = 0; bucket < reader.manifest().bucket_count; ++bucket) {
     PAIRKV_TRY_VALUE(content, reader.ReadBucket(bucket));
     std::erase_if(content.records, [&](const EncodedRecord& record) {
-      return IsTokenKey(record.key) || !UnescapeKey(record.key).starts_with(flags.key_prefix);
+      return IsTokenKey(record.key) || !flags.keys.Contains(record.key);
     });
     std::ranges::sort(content.records, {}, &EncodedRecord::key);
     for (const EncodedRecord& record : content.records)
@@ -166,17 +167,17 @@ absl::StatusOr<size_t> WriteJsonFile(const BackupReader& reader, const FileFlags
 
 absl::Status RunExport(const FileFlags& flags) {
   ProgressPrinter printer(flags.is_quiet);
-  PAIRKV_TRY_VALUE(storage, OpenStorageForReading(flags.selection.directory));
-  PAIRKV_TRY_VALUE(reader, OpenSelectedBackup(*storage, flags.selection));
+  PAIRKV_TRY_VALUE(point, OpenPointInTime(flags.point, flags.keys, printer));
+  const BackupReader reader = point.CreateReader();
   // A reader of a pipe would take the lines before a damaged bucket for the whole export.
-  PAIRKV_TRY(VerifyBackup(reader, printer));
+  PAIRKV_TRY(VerifyBackup(point.backup.value(), printer));
   PrintUnprovenBuckets(reader.manifest());
   PAIRKV_TRY_VALUE(key_count, flags.output_file.empty()
                                   ? WriteJsonLines(reader, flags, printer, stdout)
                                   : WriteJsonFile(reader, flags, printer));
-  printer.PrintLine("exported {} keys from {}", key_count, DescribeBackup(reader.manifest()));
+  printer.PrintLine("exported {} keys from {}", key_count, point.Describe());
   if (flags.prints_json && !flags.output_file.empty()) {
-    Json json = ConvertBackupToJson(reader.manifest());
+    Json json = point.ConvertToJson();
     json["exported_keys"] = key_count;
     fmt::print("{}", FormatJson(json));
   }
@@ -201,19 +202,18 @@ void AddBackupFileCommands(CLI::App& backup, int& exit_code) {
   CLI::App& list =
       *backup.add_subcommand("list", "Show the backups of a directory and their state");
   FileFlags& list_flags = AddFileCommand(list, exit_code, RunList);
-  AddDirectoryOption(list, list_flags.selection);
+  AddDirectoryOption(list, list_flags.point.backup);
   list.add_flag("--quick", list_flags.is_quick,
                 "Check the sizes of data files, not their checksums");
 
   CLI::App& verify = *backup.add_subcommand(
       "verify", "Read a backup as a restore would; without --backup, also check all other files");
-  AddBackupSelection(verify, AddFileCommand(verify, exit_code, RunVerify).selection);
+  AddBackupSelection(verify, AddFileCommand(verify, exit_code, RunVerify).point.backup);
 
   CLI::App& export_command = *backup.add_subcommand("export", "Write a backup as JSON Lines");
   FileFlags& export_flags = AddFileCommand(export_command, exit_code, RunExport);
-  AddBackupSelection(export_command, export_flags.selection);
-  export_command.add_option("--prefix", export_flags.key_prefix,
-                            "Only the keys that start with this");
+  AddPointInTimeOptions(export_command, "--until", export_flags.point);
+  AddKeySelectionOptions(export_command, export_flags.keys);
   export_command.add_option("--to", export_flags.output_file, "A new file, instead of stdout");
 }
 

@@ -16,6 +16,9 @@ void AddQueryCommands(CLI::App& app, int& exit_code);    // status, locate, veri
 void AddAdminCommands(CLI::App& app, int& exit_code);    // admin ...
 void AddConfirmCommands(CLI::App& admin, int& exit_code);
 void AddBackupCommands(CLI::App& app, int& exit_code);  // backup ...
+void AddFeedCommands(CLI::App& app, int& exit_code);    // feed ...
+void AddFeedArchiveCommand(CLI::App& feed, int& exit_code);
+void AddFeedRollbackCommand(CLI::App& feed, int& exit_code);
 void AddImportCommand(CLI::App& app, int& exit_code);
 
 void AddSecurityOptions(CLI::App& command, SecurityOptions& options);

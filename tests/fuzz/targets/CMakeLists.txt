@@ -1,1 +1,1 @@
-pairkv_add_module(fuzz_targets pairkv_simulated_cluster pairkv_resp pairkv_script)
+pairkv_add_module(fuzz_targets pairkv_simulated_cluster pairkv_archive pairkv_resp pairkv_script)

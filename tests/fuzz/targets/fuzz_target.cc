@@ -19,7 +19,7 @@ std::string EncodeEntry(const Entry& entry) {
 std::vector<FuzzTarget> ListTargets() {
   std::vector<FuzzTarget> targets;
   for (const auto& group : {ListRespTargets(), ListFrameTargets(), ListStoreTargets(),
-                            ListFileTargets(), ListScriptTargets()}) {
+                            ListFileTargets(), ListScriptTargets(), ListArchiveTargets()}) {
     targets.insert(targets.end(), group.begin(), group.end());
   }
   return targets;

@@ -26,6 +26,7 @@ std::vector<FuzzTarget> ListFrameTargets();
 std::vector<FuzzTarget> ListStoreTargets();
 std::vector<FuzzTarget> ListFileTargets();
 std::vector<FuzzTarget> ListScriptTargets();
+std::vector<FuzzTarget> ListArchiveTargets();
 
 // An input with several parts separates them by a marker, because length prefixes would not
 // survive the insertions and deletions of a mutation.

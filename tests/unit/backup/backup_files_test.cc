@@ -172,7 +172,7 @@ TEST_F(BackupFilesTest, RefusesAnotherClusterAndALaterFormat) {
   const std::string body = EncodeToString(kBackupFormatVersion + 1);
   storage_.files[FormatManifestFileName(1)] =
       fmt::format("pairkv backup manifest {:016x}\n{}", HashBytes(body), body);
-  EXPECT_THAT(ReadBackup(1).status().ToString(), HasSubstr("it has backup format 3"));
+  EXPECT_THAT(ReadBackup(1).status().ToString(), HasSubstr("it has backup format 4"));
   EXPECT_FALSE(BackupWriter::Open(storage_, false).ok());
 }
 

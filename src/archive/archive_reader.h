@@ -1,0 +1,70 @@
+// Reads the events of a feed archive, also while an archiver appends to it or prunes it.
+#ifndef PAIRKV_ARCHIVE_ARCHIVE_READER_H_
+#define PAIRKV_ARCHIVE_ARCHIVE_READER_H_
+
+#include <optional>
+#include <string>
+
+#include "absl/functional/function_ref.h"
+#include "archive/segment_reader.h"
+
+namespace pairkv {
+
+// An archive has the events with a timestamp above `start`, up to `end`.
+struct ArchiveExtent {
+  ClusterId cluster_id = 0;
+  FeedTimestamp start = 0;
+  FeedTimestamp end = 0;
+  uint64_t stored_bytes = 0;
+};
+
+// Fails with absl::StatusCode::kNotFound for an archive without a block.
+absl::StatusOr<ArchiveExtent> ReadArchiveExtent(BackupStorage& storage);
+
+// Returns a timestamp up to which the backup with `cut` has every event, at most one segment before
+// the last such timestamp. Returns nullopt if the archive starts too late.
+absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
+                                                             CutVersions cut);
+
+class ArchiveReader {
+ public:
+  using EventVisitor = absl::FunctionRef<absl::Status(const FeedEvent&)>;
+
+  // `storage` outlives the reader. A block of another cluster than `cluster_id` is an error.
+  ArchiveReader(BackupStorage& storage, ClusterId cluster_id, FeedTimestamp position)
+      : storage_(storage), cluster_id_(cluster_id), position_(position) {}
+
+  // All events up to this timestamp have been visited or skipped.
+  FeedTimestamp position() const { return position_; }
+
+  // Visits the events after position(), up to `until` or the end of the archive, and stops at the
+  // first failure of `visit`. For a range that is damaged it fails with
+  // absl::StatusCode::kDataLoss, and for one that is pruned with kOutOfRange. The next call
+  // continues after that range.
+  absl::Status ReadEvents(FeedTimestamp until, EventVisitor visit);
+  // Does not list the directory, so it may return false although the archive has grown.
+  absl::StatusOr<bool> HasAdjacentBlock();
+
+ private:
+  struct Location {
+    FeedTimestamp segment = 0;
+    StoredBlock block;
+  };
+
+  // These two return the synced block with `start` <= position() < `end`.
+  absl::StatusOr<std::optional<Location>> FindAdjacentBlock();
+  absl::StatusOr<std::optional<Location>> SeekBlock();
+  absl::Status VisitBlock(const Location& location, FeedTimestamp until, EventVisitor visit);
+  // Advances to `end`, and returns the error for that range of `segment`.
+  absl::Status SkipRange(FeedTimestamp segment, FeedTimestamp end);
+
+  BackupStorage& storage_;
+  ClusterId cluster_id_;
+  FeedTimestamp position_;
+  FeedTimestamp next_segment_ = 0;  // These two locate the probable next block.
+  uint64_t next_offset_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_ARCHIVE_ARCHIVE_READER_H_

@@ -1,0 +1,63 @@
+// Appends blocks to a feed archive, and prunes it. It never changes a block that it has synced.
+#ifndef PAIRKV_ARCHIVE_ARCHIVE_WRITER_H_
+#define PAIRKV_ARCHIVE_ARCHIVE_WRITER_H_
+
+#include <string>
+
+#include "archive/segment_reader.h"
+
+namespace pairkv {
+
+// A segment ends with the block that reaches either limit. They bound the work of a seek, of a
+// restart, and of the start of a replay.
+struct SegmentLimits {
+  uint64_t max_bytes = uint64_t{256} << 20U;
+  size_t max_block_count = 8192;
+};
+
+struct NewBlock {
+  FeedTimestamp start = 0;  // The end of the archive, if that has a block.
+  FeedPosition position;    // After `events`. Its watermark is above `start`.
+  ByteBuffer events;        // As BlockPayload::events.
+};
+
+class ArchiveWriter {
+ public:
+  // Makes the existing blocks durable. Fails if `storage`, which outlives the writer, has backups
+  // or the feed of another cluster.
+  static absl::StatusOr<ArchiveWriter> Open(BackupStorage& storage, ClusterId cluster_id,
+                                            SegmentLimits limits = {});
+
+  // After the last durable block. Its cluster is 0 for an empty archive.
+  const FeedPosition& position() const { return position_; }
+  FeedTimestamp GetStart() const { return segments_.empty() ? 0 : segments_.begin()->first; }
+  uint64_t GetStoredBytes() const;
+
+  // Writes and syncs `block`. After a failure the caller may repeat the call.
+  absl::Status AppendBlock(const NewBlock& block);
+  // Deletes the segments that have no event after `timestamp`, except the newest two.
+  absl::Status PruneSegments(FeedTimestamp timestamp);
+
+ private:
+  ArchiveWriter(BackupStorage& storage, ClusterId cluster_id, SegmentLimits limits)
+      : storage_(&storage), cluster_id_(cluster_id), limits_(limits) {}
+
+  // Sets `position_` from the blocks of `segment` up to `max_end`. Returns false if it has none.
+  absl::StatusOr<bool> RecoverPosition(FeedTimestamp segment, FeedTimestamp max_end);
+  absl::Status StartSegment(FeedTimestamp start);
+  // The payload is the concatenation of the last two arguments.
+  absl::Status WriteAndSync(BlockHeader header, std::string_view positions,
+                            std::string_view events);
+
+  BackupStorage* storage_;
+  ClusterId cluster_id_;
+  SegmentLimits limits_;
+  SegmentSizes segments_;
+  FeedPosition position_;
+  // Of the newest segment. 0 if that may have a torn tail, so that the next block starts a new one.
+  size_t block_count_ = 0;
+};
+
+}  // namespace pairkv
+
+#endif  // PAIRKV_ARCHIVE_ARCHIVE_WRITER_H_

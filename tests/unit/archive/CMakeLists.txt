@@ -1,0 +1,1 @@
+pairkv_add_test(archive pairkv_archive)
