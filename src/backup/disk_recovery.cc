@@ -13,6 +13,7 @@
 #include "replication/copy_installer.h"
 #include "replication/gap_replay.h"
 #include "replication/preimage_entry.h"
+#include "replication/record_replay.h"
 #include "snapshot/bucket_snapshot.h"
 #include "snapshot/restore_handler.h"
 #include "store/token_horizon.h"
@@ -31,9 +32,10 @@ class LogReplay final : public WriteAheadLog::Delegate {
   bool RestoreImage(BucketId bucket, std::string_view image) override {
     return buckets_.Restore(bucket, image) != nullptr;
   }
-  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
-    return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
+  size_t ReplayEntries(BucketId bucket, std::span<const std::string_view> entries) override {
+    return ReplayRecords(buckets_, bucket, entries);
   }
+  void DropBucket(BucketId bucket) override { buckets_.Discard(bucket); }
   std::unique_ptr<ImageSource> StartImage(BucketId /*bucket*/) override { return nullptr; }
   size_t GetLiveBytes() const override { return 0; }
   void OnDurable() override {}
@@ -73,7 +75,7 @@ absl::StatusOr<DiskRecovery::DiskSummary> DiskRecovery::ReadDisk(Disk& disk,
                                                                  const std::string& name,
                                                                  DiskEvidence evidence) {
   LogReplay replay(runtime_);
-  const absl::StatusOr<RecoveredLog> log = RecoverLog(disk, runtime_.counters(), replay);
+  const absl::StatusOr<RecoveredLog> log = RecoverLog(runtime_, disk, replay);
   if (!log.ok()) {
     return absl::Status(log.status().code(),
                         fmt::format("{}: {}", name, std::string(log.status().message())));
@@ -150,7 +152,7 @@ absl::Status DiskRecovery::ApplySuffixes(bool allows_gap) {
       if (!copies.HasUnusedSuffix() || std::ranges::count(copies.complete_disks, disk) == 0)
         continue;
       if (!replay) {
-        PAIRKV_TRY(RecoverLog(*disk, runtime_.counters(), replay.emplace(runtime_)).status());
+        PAIRKV_TRY(RecoverLog(runtime_, *disk, replay.emplace(runtime_)).status());
       }
       Bucket* bucket = replay->buckets().Find(id);
       if (bucket == nullptr) continue;

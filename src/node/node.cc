@@ -9,6 +9,7 @@
 
 #include "node/data_plane.h"
 #include "protocol/incarnation_tags.h"
+#include "replication/record_replay.h"
 
 namespace pairkv {
 namespace {
@@ -100,9 +101,10 @@ class NodeImpl final : public Node,
   bool RestoreImage(BucketId bucket, std::string_view image) override {
     return buckets_.Restore(bucket, image) != nullptr;
   }
-  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
-    return buckets_.Find(bucket) != nullptr && buckets_.Replay(*buckets_.Find(bucket), entry);
+  size_t ReplayEntries(BucketId bucket, std::span<const std::string_view> entries) override {
+    return ReplayRecords(buckets_, bucket, entries);
   }
+  void DropBucket(BucketId bucket) override { buckets_.Discard(bucket); }
   std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
     return buckets_.StartImage(*buckets_.Find(bucket), memory_.budget().GetMaxPreservedBytes());
   }

@@ -7,13 +7,13 @@
 #include "absl/algorithm/container.h"
 #include "absl/functional/function_ref.h"
 #include "common/format_version.h"
-#include "common/prefetch.h"
+#include "persistence/sorted_replay.h"
 
 namespace pairkv {
 namespace {
 
-// Bounds the memory of the replay. A segment of the main job has about as many.
-constexpr size_t kMaxSortedRecordCount = size_t{1} << 18U;
+// The replay leaves the buffers of the MemoryPool unused, which are a larger part of the limit.
+constexpr size_t kReadAheadDivisor = 16;
 
 // The valid batches at the start of a segment.
 struct SegmentScan {
@@ -24,25 +24,17 @@ struct SegmentScan {
   std::string damage;  // Empty if there is none.
 };
 
-struct PositionedRecord : LogRecord {
-  LogPosition position = 0;
-};
-
-absl::Status MakeRecordError(const LogRecord& record, LogPosition position) {
-  return absl::DataLossError(fmt::format("the log record of bucket {} at position {} is malformed",
-                                         record.bucket, position));
-}
-
-using RecordVisitor = absl::FunctionRef<bool(const LogRecord&, LogPosition)>;
+using RecordVisitor = absl::FunctionRef<void(const LogRecord&, LogPosition)>;
 
 absl::Status VisitRecords(const BatchHeader& header, std::string_view payload,
                           RecordVisitor visit) {
   for (Decoder decoder(payload); !decoder.empty();) {
     const LogPosition position = header.GetEndPosition() - decoder.remaining().size();
     LogRecord record;
-    if (!decoder.Read(record) || record.type > RecordType::kIdentity || !visit(record, position)) {
-      return MakeRecordError(record, position);
+    if (!decoder.Read(record) || record.type > RecordType::kIdentity) {
+      return MakeRecordError(record.bucket, position);
     }
+    visit(record, position);
   }
   return absl::OkStatus();
 }
@@ -71,33 +63,21 @@ absl::StatusOr<SegmentScan> ScanSegment(const SegmentName& name, std::string_vie
   return scan;
 }
 
-// In the order of the log, each record would find the state of its bucket outside the cache.
-absl::Status ReplayByBucket(std::vector<PositionedRecord>& records,
-                            WriteAheadLog::Delegate& delegate) {
-  constexpr size_t kPrefetchDistance = 4;
-  std::ranges::stable_sort(records, {}, &PositionedRecord::bucket);
-  for (size_t index = 0; index < records.size(); ++index) {
-    if (index + kPrefetchDistance < records.size())
-      PrefetchString(records[index + kPrefetchDistance].bytes);
-    const PositionedRecord& record = records[index];
-    const bool is_valid = record.type == RecordType::kImage
-                              ? delegate.RestoreImage(record.bucket, record.bytes)
-                              : delegate.ReplayEntry(record.bucket, record.bytes);
-    if (!is_valid) return MakeRecordError(record, record.position);
-  }
-  return absl::OkStatus();
-}
-
 class LogRecovery {
  public:
-  LogRecovery(Disk& disk, Counters& counters) : disk_(disk), counters_(counters) {}
+  LogRecovery(Runtime& runtime, Disk& disk, WriteAheadLog::Delegate& delegate)
+      : runtime_(runtime), disk_(disk), replay_(delegate) {}
 
-  absl::StatusOr<RecoveredLog> Recover(WriteAheadLog::Delegate& delegate) {
+  absl::StatusOr<RecoveredLog> Recover() {
     if (absl::Status status = ListSegments(); !status.ok()) return status;
-    const absl::StatusOr<std::string> damage = ValidateSegments();
+    absl::StatusOr<std::string> damage = FindRetainedSegments();
+    if (damage.ok() && damage->empty()) {
+      damage = ReplaySegments();
+      disk_.StopReadAhead();
+    }
     if (!damage.ok()) return damage.status();
     if (!damage->empty()) return ReplaceDamagedLog(*damage);
-    if (absl::Status status = ReplayRecords(delegate); !status.ok()) return status;
+    if (absl::Status status = replay_.GetFirstError(); !status.ok()) return status;
     return std::move(log_);
   }
 
@@ -125,16 +105,10 @@ class LogRecovery {
     return absl::OkStatus();
   }
 
-  // Reads from the newest segment back to the oldest needed one, and finds the last image or
-  // drop of each bucket. Returns a description of the damage, or an empty string.
-  absl::StatusOr<std::string> ValidateSegments() {
-    const auto find_bases = [this](const LogRecord& record, LogPosition position) {
-      if (record.type == RecordType::kImage || record.type == RecordType::kDrop) {
-        LogPosition& base = base_positions_[record.bucket];
-        base = std::max(base, position);
-      }
-      return true;
-    };
+  // Goes from the newest segment back to the oldest needed one. Once it has found the last batch,
+  // it reads only the first header of each. Returns a description of any damage, or an empty
+  // string.
+  absl::StatusOr<std::string> FindRetainedSegments() {
     SegmentInventory& files = log_.files;
     LogPosition start_position = 0;  // Of files.retained.
     for (size_t index = names_.size(); index-- > 0;) {
@@ -146,22 +120,28 @@ class LogRecovery {
       if (index + 1 < names_.size() && name.sequence + 1 != names_[index + 1].sequence) {
         return fmt::format("segment {} is missing", name.sequence + 1);
       }
+      if (!files.retained.empty()) {
+        const absl::StatusOr<FileContent> block = disk_.ReadFirstBlock(name.ToString());
+        if (!block.ok()) return block.status();
+        const std::optional<BatchHeader> header = ReadBatchHeader(name, *block, 0);
+        if (!header) return fmt::format("{} has an invalid batch at offset 0", name.ToString());
+        files.retained.push_front({.name = name, .end_position = start_position});
+        start_position = header->start_position;
+        continue;
+      }
       const absl::StatusOr<FileContent> content = disk_.ReadFile(name.ToString());
       if (!content.ok()) return content.status();
-      const absl::StatusOr<SegmentScan> scan = ScanSegment(name, *content, find_bases);
+      const absl::StatusOr<SegmentScan> scan =
+          ScanSegment(name, *content, [](const LogRecord& /*record*/, LogPosition /*position*/) {});
       if (!scan.ok()) return scan.status();
       if (!scan->damage.empty()) return scan->damage;
-      if (files.retained.empty()) {
-        if (scan->has_torn_write) counters_.Increment("log_torn_writes");
-        if (!scan->last_batch) {
-          files.unused.push_front({name, scan->file_bytes});
-          continue;
-        }
-        AdoptLastBatch(name, *scan->last_batch);
-      } else if (!scan->last_batch || scan->last_batch->GetEndPosition() != start_position) {
-        return fmt::format("{} does not end at position {}", name.ToString(), start_position);
+      if (scan->has_torn_write) runtime_.counters().Increment("log_torn_writes");
+      if (!scan->last_batch) {
+        files.unused.push_front({name, scan->file_bytes});
+        continue;
       }
-      files.retained.push_front({name, scan->file_bytes, scan->last_batch->GetEndPosition()});
+      AdoptLastBatch(name, *scan->last_batch);
+      files.retained.push_front({.name = name, .end_position = log_.end_position});
       start_position = scan->start_position;
     }
     if (start_position > retained_position_ ||
@@ -178,40 +158,38 @@ class LogRecovery {
     retained_position_ = header.retained_position;
   }
 
-  absl::Status ReplayRecords(WriteAheadLog::Delegate& delegate) {
-    std::vector<PositionedRecord> records;
-    absl::Status status;
-    const auto replay_records = [&] {
-      status = ReplayByBucket(records, delegate);
-      records.clear();
-      return status.ok();
-    };
-    const auto collect = [&](const LogRecord& record, LogPosition position) {
-      if (record.type == RecordType::kIdentity || record.type == RecordType::kDrop ||
-          position < base_positions_[record.bucket]) {
-        return true;
-      }
+  // Validates and replays in one pass. The result is as that of FindRetainedSegments.
+  absl::StatusOr<std::string> ReplaySegments() {
+    std::vector<std::string> file_names;
+    for (const Segment& segment : log_.files.retained)
+      file_names.push_back(segment.name.ToString());
+    disk_.StartReadAhead(file_names, runtime_.memory_pool().limit_bytes() / kReadAheadDivisor);
+    const auto add_record = [this](const LogRecord& record, LogPosition position) {
+      if (position < retained_position_ || record.type == RecordType::kIdentity) return;
       log_.pins.AddRecord(record, position);
-      records.push_back({record, position});
-      return records.size() < kMaxSortedRecordCount || replay_records();
+      replay_.AddRecord(record, position);
     };
-    for (const Segment& segment : log_.files.retained) {
+    for (Segment& segment : log_.files.retained) {
       const absl::StatusOr<FileContent> content = disk_.ReadFile(segment.name.ToString());
       if (!content.ok()) return content.status();
-      const absl::StatusOr<SegmentScan> scan = ScanSegment(segment.name, *content, collect);
-      if (!scan.ok()) return status.ok() ? scan.status() : status;
+      const absl::StatusOr<SegmentScan> scan = ScanSegment(segment.name, *content, add_record);
+      if (!scan.ok()) return scan.status();
+      if (!scan->damage.empty()) return scan->damage;
       if (!scan->last_batch || scan->last_batch->GetEndPosition() != segment.end_position) {
-        return absl::DataLossError(segment.name.ToString() + " changed during recovery");
+        return fmt::format("{} does not end at position {}", segment.name.ToString(),
+                           segment.end_position);
       }
-      if (!replay_records()) return status;
+      segment.file_bytes = scan->file_bytes;
+      replay_.ReplayAddedRecords();
     }
-    return absl::OkStatus();
+    return std::string();
   }
 
   RecoveredLog ReplaceDamagedLog(const std::string& damage) {
     spdlog::error("The log is damaged: {}. Keeping its files as *.damaged and starting empty.",
                   damage);
-    counters_.Increment("log_quarantines");
+    runtime_.counters().Increment("log_quarantines");
+    replay_.DropAllBuckets();
     RecoveredLog empty_log;
     empty_log.files.generation = log_.files.generation + 1;
     empty_log.files.marked_format_version = log_.files.marked_format_version;
@@ -220,19 +198,19 @@ class LogRecovery {
     return empty_log;
   }
 
+  Runtime& runtime_;
   Disk& disk_;
-  Counters& counters_;
+  SortedReplay replay_;
   std::vector<SegmentName> names_;  // Of the newest generation, in order.
-  absl::flat_hash_map<BucketId, LogPosition> base_positions_;  // Of the last image or drop.
   LogPosition retained_position_ = 0;
   RecoveredLog log_;
 };
 
 }  // namespace
 
-absl::StatusOr<RecoveredLog> RecoverLog(Disk& disk, Counters& counters,
+absl::StatusOr<RecoveredLog> RecoverLog(Runtime& runtime, Disk& disk,
                                         WriteAheadLog::Delegate& delegate) {
-  return LogRecovery(disk, counters).Recover(delegate);
+  return LogRecovery(runtime, disk, delegate).Recover();
 }
 
 }  // namespace pairkv

@@ -15,8 +15,8 @@ struct RecoveredLog {
 };
 
 // Replays the log into `delegate`. For a damaged log it returns an empty one of the next
-// generation instead, without any call to `delegate`.
-absl::StatusOr<RecoveredLog> RecoverLog(Disk& disk, Counters& counters,
+// generation instead, and `delegate` drops every bucket.
+absl::StatusOr<RecoveredLog> RecoverLog(Runtime& runtime, Disk& disk,
                                         WriteAheadLog::Delegate& delegate);
 
 }  // namespace pairkv

@@ -271,7 +271,7 @@ absl::StatusOr<std::unique_ptr<WriteAheadLog>> WriteAheadLog::Open(Runtime& runt
                                                                    std::unique_ptr<Disk> disk,
                                                                    const LogOptions& options,
                                                                    Delegate& delegate) {
-  absl::StatusOr<RecoveredLog> recovered = RecoverLog(*disk, runtime.counters(), delegate);
+  absl::StatusOr<RecoveredLog> recovered = RecoverLog(runtime, *disk, delegate);
   if (!recovered.ok()) return recovered.status();
   return std::make_unique<SegmentedLog>(runtime, std::move(disk), options, delegate,
                                         *std::move(recovered));

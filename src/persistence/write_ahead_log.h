@@ -6,6 +6,7 @@
 #define PAIRKV_PERSISTENCE_WRITE_AHEAD_LOG_H_
 
 #include <memory>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -36,10 +37,13 @@ class WriteAheadLog {
   class Delegate {
    public:
     virtual ~Delegate() = default;
-    // Called by Open: for each bucket that was not dropped, its last image and then its later
-    // entries, in order. False means that the bytes are malformed, and fails Open.
+    // Open calls these three with the records of each bucket, in order. An image or a drop
+    // supersedes the earlier records of its bucket, and DropBucket then comes first. RestoreImage
+    // returns false for malformed bytes, and ReplayEntries the number of entries before the first
+    // malformed one. That fails Open unless the record is superseded.
     virtual bool RestoreImage(BucketId bucket, std::string_view image) = 0;
-    virtual bool ReplayEntry(BucketId bucket, std::string_view entry) = 0;
+    virtual size_t ReplayEntries(BucketId bucket, std::span<const std::string_view> entries) = 0;
+    virtual void DropBucket(BucketId bucket) = 0;
     // Called for compaction, never from inside an Append method. The image reflects exactly the
     // entries appended so far. It is not read after an image or a drop of `bucket` is appended.
     virtual std::unique_ptr<ImageSource> StartImage(BucketId bucket) = 0;
@@ -55,7 +59,7 @@ class WriteAheadLog {
   };
 
   // Replays the log on `disk`. A torn last write is dropped. A log with any other damage is kept
-  // under other file names and replaced by an empty one, without any call to `delegate`.
+  // under other file names and replaced by an empty one, and `delegate` drops every bucket.
   // The log owns `disk`.
   static absl::StatusOr<std::unique_ptr<WriteAheadLog>> Open(Runtime& runtime,
                                                              std::unique_ptr<Disk> disk,

@@ -140,7 +140,14 @@ Bucket* BucketTable::Restore(BucketId id, std::string_view image) {
   return state == nullptr || id >= kMaxBucketCount ? nullptr : &Replace(id, std::move(*state));
 }
 
-bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
+void BucketTable::Discard(BucketId id) {
+  if (Find(id) == nullptr) return;
+  totals_.SubtractState(buckets_[id]->state);
+  --copy_count_;
+  buckets_[id].reset();
+}
+
+bool BucketTable::Replay(Bucket& bucket, std::string_view record, bool needs_undo_record) {
   if (!IsLocalRecord(record)) return ReplayEntry(bucket, record, /*is_revocable=*/false);
   Decoder decoder(record.substr(1));
   switch (static_cast<LocalRecordType>(record.front())) {
@@ -151,7 +158,8 @@ bool BucketTable::Replay(Bucket& bucket, std::string_view record) {
       std::vector<absl::Cord>& records = bucket.undo_records;
       records.erase(records.begin(),
                     records.end() - static_cast<ptrdiff_t>(std::min(kept_count, records.size())));
-      return ReplayEntry(bucket, decoder.remaining(), !IsPlanted(PlantedBug::kReplayForgetsUndo));
+      return ReplayEntry(bucket, decoder.remaining(),
+                         needs_undo_record && !IsPlanted(PlantedBug::kReplayForgetsUndo));
     }
     case LocalRecordType::kUndoRecords: {
       auto records = DecodeUndoRecords(decoder.remaining());

@@ -21,7 +21,7 @@ class BucketTable {
   explicit BucketTable(Runtime& runtime)
       : pool_(runtime.memory_pool()), free_timer_(runtime, [this] { FreeSlice(); }) {}
 
-  // `log` may be set after the replay, which only uses Restore and Replay.
+  // `log` may be set after the replay, which only uses Restore, Replay and Discard.
   void set_log(WriteAheadLog& log) { log_ = &log; }
   size_t live_bytes() const { return totals_.image_bytes; }
   size_t memory_bytes() const { return totals_.memory_bytes; }  // An estimate.
@@ -46,10 +46,11 @@ class BucketTable {
   }
   std::vector<const Bucket*> ListBuckets() const;
 
-  // Restore and Replay take the records of the log at start-up. They return null or false if the
-  // bytes are malformed.
+  // These three take the records of the log at start-up. They return null or false if the bytes are
+  // malformed. Without `needs_undo_record`, a revocable entry is replayed as an irrevocable one.
   Bucket* Restore(BucketId id, std::string_view image);
-  [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record);
+  [[nodiscard]] bool Replay(Bucket& bucket, std::string_view record, bool needs_undo_record = true);
+  void Discard(BucketId id);  // Frees the copy, if any, at once.
   // These two implement the methods of WriteAheadLog::Delegate with the same names.
   std::unique_ptr<ImageSource> StartImage(const Bucket& bucket, size_t max_preserved_bytes) const;
   absl::Cord EncodeImageTrailer(const Bucket& bucket, uint32_t format_version) const;

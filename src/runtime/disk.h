@@ -49,9 +49,20 @@ class Disk {
 
   virtual ~Disk() = default;
 
-  // These two block, and are only for start-up. They return only durable content.
+  // These three block, and are only for start-up. They return only durable content.
   virtual absl::StatusOr<std::vector<std::string>> ListFiles() = 0;
   virtual absl::StatusOr<FileContent> ReadFile(const std::string& name) = 0;
+  // As ReadFile, but may end after kDiskBlockBytes.
+  virtual absl::StatusOr<FileContent> ReadFirstBlock(const std::string& name) {
+    return ReadFile(name);
+  }
+  // Announces that the next calls of ReadFile are for `names`, in this order, each after the
+  // content of the previous one was destroyed. The disk may read ahead into `max_buffer_bytes` of
+  // memory.
+  virtual void StartReadAhead(const std::vector<std::string>& /*names*/,
+                              size_t /*max_buffer_bytes*/) {}
+  // Ends that, and frees the memory. No content of those calls may remain.
+  virtual void StopReadAhead() {}
 
   // Creates or replaces `name` with `byte_count` zero bytes.
   virtual void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) = 0;

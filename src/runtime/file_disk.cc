@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <liburing.h>
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -12,6 +11,7 @@
 #include <optional>
 
 #include "runtime/file_operations.h"
+#include "runtime/file_reader.h"
 #include "runtime/space_reclaimer.h"
 #include "runtime/space_waiter.h"
 #include "runtime/thread_pool.h"
@@ -96,29 +96,6 @@ absl::Status CreateDirectoryDurably(const std::filesystem::path& path) {
   return SyncDirectory(parent);
 }
 
-// A segment can be as large as a bucket. Mapped, it takes only memory that the kernel can reclaim.
-absl::StatusOr<FileContent> MapFile(FileDescriptor file, size_t byte_count,
-                                    const std::string& path) {
-  if (byte_count == 0) return FileContent(std::string());
-  void* address = mmap(nullptr, byte_count, PROT_READ, MAP_SHARED, file.get(), 0);
-  if (address == MAP_FAILED) return MakeFileError("map", path);
-  const auto unmap = [address, byte_count,
-                      file = std::make_shared<FileDescriptor>(std::move(file))](const char*) {
-    munmap(address, byte_count);
-    // Nothing reads the file after recovery. Cached, it would be freed in bulk when it is reused,
-    // which froze virtual machines that return free memory to their host. See
-    // journal/tail-latency.md.
-    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-  };
-  FileContent content({static_cast<const char*>(address), unmap}, byte_count);
-  madvise(address, byte_count, MADV_SEQUENTIAL);
-  // EFAULT stands for the SIGBUS that an access to an unreadable page would raise.
-  if (madvise(address, byte_count, MADV_POPULATE_READ) != 0 && errno == EFAULT) {
-    return MakeSystemError(EIO, "read " + path);
-  }
-  return content;
-}
-
 // The loop collects completions at its next system call, so they need not interrupt its core. That
 // also unloads the core that completes the writes of all processes. Linux 5.19 added the flags.
 bool InitializeRing(io_uring& ring) {
@@ -168,18 +145,25 @@ class FileDisk final : public Disk {
   }
 
   absl::StatusOr<FileContent> ReadFile(const std::string& name) override {
-    const std::string path = GetPath(name);
-    FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file.is_open()) return MakeFileError("open", path);
-    open_files_.erase(name);
-    while (ring_writes_.empty() && flock(file.get(), LOCK_EX) != 0 && errno == EINTR) {
+    if (read_ahead_) {
+      if (std::optional<FileContent> content = read_ahead_->TakeNextFile(GetPath(name))) {
+        return *std::move(content);
+      }
     }
-    struct stat attributes {};
-    if (fdatasync(file.get()) != 0 || fstat(file.get(), &attributes) != 0) {
-      return MakeFileError("sync", path);
-    }
-    return MapFile(std::move(file), static_cast<size_t>(attributes.st_size), path);
+    return MapFilePrefix(name, SIZE_MAX);
   }
+  absl::StatusOr<FileContent> ReadFirstBlock(const std::string& name) override {
+    return MapFilePrefix(name, kDiskBlockBytes);
+  }
+  void StartReadAhead(const std::vector<std::string>& names, size_t max_buffer_bytes) override {
+    PAIRKV_CHECK(open_files_.empty(), "reading ahead beside open_file_count={}",
+                 open_files_.size());
+    std::vector<std::string> paths(names.size());
+    std::ranges::transform(names, paths.begin(),
+                           [this](const auto& name) { return GetPath(name); });
+    read_ahead_.emplace(std::move(paths), max_buffer_bytes);
+  }
+  void StopReadAhead() override { read_ahead_.reset(); }
 
   void CreateFile(const std::string& name, size_t byte_count, StatusCallback done) override {
     open_files_.erase(name);
@@ -344,6 +328,11 @@ class FileDisk final : public Disk {
     return true;
   }
 
+  absl::StatusOr<FileContent> MapFilePrefix(const std::string& name, size_t max_bytes) {
+    open_files_.erase(name);
+    return MapFile(GetPath(name), max_bytes, /*awaits_writers=*/ring_writes_.empty());
+  }
+
   EventLoop& loop_;
   const std::string directory_;
   const FileDescriptor lock_;
@@ -357,6 +346,7 @@ class FileDisk final : public Disk {
   // Of the latest CreateFile.
   std::shared_ptr<ZeroFillPacer> pacer_ = std::make_shared<ZeroFillPacer>(0);
   DurationHistogram& sync_durations_ = loop_.counters().GetHistogram("disk_sync");
+  std::optional<FileReadAhead> read_ahead_;
   SpaceReclaimer reclaimer_;
   SpaceWaiter space_waiter_;
   // Separate, so that a write never waits for zero-filling, nor a removal for an operation that

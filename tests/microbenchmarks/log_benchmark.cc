@@ -62,7 +62,10 @@ class LogBenchmark : public WriteAheadLog::Delegate {
   }
 
   bool RestoreImage(BucketId /*bucket*/, std::string_view /*image*/) override { return true; }
-  bool ReplayEntry(BucketId /*bucket*/, std::string_view /*entry*/) override { return true; }
+  size_t ReplayEntries(BucketId /*bucket*/, std::span<const std::string_view> entries) override {
+    return entries.size();
+  }
+  void DropBucket(BucketId /*bucket*/) override {}
   std::unique_ptr<ImageSource> StartImage(BucketId /*bucket*/) override {
     return std::make_unique<StringImage>(image_);
   }

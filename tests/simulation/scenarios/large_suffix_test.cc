@@ -26,7 +26,10 @@ class LogEditor final : private WriteAheadLog::Delegate {
 
  private:
   bool RestoreImage(BucketId /*bucket*/, std::string_view /*image*/) override { return true; }
-  bool ReplayEntry(BucketId /*bucket*/, std::string_view /*entry*/) override { return true; }
+  size_t ReplayEntries(BucketId /*bucket*/, std::span<const std::string_view> entries) override {
+    return entries.size();
+  }
+  void DropBucket(BucketId /*bucket*/) override {}
   // The log stays below min_log_bytes, so it is not compacted.
   std::unique_ptr<ImageSource> StartImage(BucketId /*bucket*/) override { return nullptr; }
   size_t GetLiveBytes() const override { return 0; }

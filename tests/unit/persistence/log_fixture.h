@@ -57,13 +57,15 @@ class WriteAheadLogTest : public testing::Test, public WriteAheadLog::Delegate {
   WriteAheadLogTest() { spdlog::set_level(spdlog::level::off); }
 
   bool RestoreImage(BucketId bucket, std::string_view image) override {
-    EXPECT_TRUE(buckets_.emplace(bucket, image).second) << "a superseded record was replayed";
+    EXPECT_TRUE(buckets_.emplace(bucket, image).second) << "a superseded record was not dropped";
     return image != "malformed";
   }
-  bool ReplayEntry(BucketId bucket, std::string_view entry) override {
-    buckets_[bucket] += entry;
-    return true;
+  size_t ReplayEntries(BucketId bucket, std::span<const std::string_view> entries) override {
+    const auto end = std::ranges::find(entries, "malformed");
+    for (auto entry = entries.begin(); entry != end; ++entry) buckets_[bucket] += *entry;
+    return static_cast<size_t>(end - entries.begin());
   }
+  void DropBucket(BucketId bucket) override { buckets_.erase(bucket); }
   std::unique_ptr<ImageSource> StartImage(BucketId bucket) override {
     return std::make_unique<StringImage>(buckets_.at(bucket), max_slice_bytes_);
   }

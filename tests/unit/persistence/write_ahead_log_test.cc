@@ -301,6 +301,34 @@ TEST_F(WriteAheadLogTest, UnknownVersionAndMalformedImageFailWithoutChangingFile
   EXPECT_TRUE(files_ == expected);
 }
 
+TEST_F(WriteAheadLogTest, MalformedEntryFailsUnlessAnImageOrADropSupersedesIt) {
+  const LogOptions without_compaction{16 << 10, 16 << 10, 1 << 20};
+  ASSERT_TRUE(Reopen(without_compaction).ok());
+  log_->AppendImage(1, "first");  // Keeps the later records retained.
+  for (const BucketId bucket : {2, 3}) {
+    log_->AppendImage(bucket, "old");
+    log_->AppendEntry(bucket, "malformed");
+    log_->AppendEntry(bucket, "+superseded");
+  }
+  for (size_t count = 0; count < 3; ++count) {
+    log_->AppendEntry(4, std::string(kSmallLog.min_segment_bytes, 'x'));
+    Sync();
+  }
+  log_->AppendImage(2, "new");
+  log_->AppendEntry(2, "+entry");
+  log_->AppendDrop(3);
+  log_->AppendDrop(4);
+  Sync();
+  ASSERT_TRUE(Reopen(without_compaction).ok());
+  EXPECT_EQ(buckets_, (Buckets{{1, "first"}, {2, "new+entry"}}));
+
+  const LogPosition position = log_->AppendEntry(2, "+valid");
+  log_->AppendEntry(2, "malformed");
+  Sync();
+  EXPECT_THAT(Reopen().ToString(),
+              testing::HasSubstr(fmt::format("bucket 2 at position {} ", position)));
+}
+
 TEST_F(WriteAheadLogTest, VersionMarkerIsCreatedOnceAndOnlyOnRequest) {
   WriteSeveralSegments();
   const Buckets expected = buckets_;

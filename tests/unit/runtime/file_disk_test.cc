@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <fstream>
 
 #include "tests/unit/runtime/loop_fixture.h"
 
@@ -47,6 +48,28 @@ TEST_P(FileDiskTest, CreatesOverwritesExtendsRenamesAndRemoves) {
   disk_->RemoveFile("b", RecordResult());
   ASSERT_TRUE(WaitForResult().ok());
   EXPECT_THAT(disk_->ListFiles().value(), testing::IsEmpty());
+}
+
+TEST_P(FileDiskTest, ReadAheadReturnsFilesOfAnySizeAndReportsAMissingOne) {
+  // The third exceeds a buffer, and a direct read cannot end where the fourth does.
+  const std::vector<size_t> sizes = {
+      2 * kDiskBlockBytes, kDiskBlockBytes, 5 * kDiskBlockBytes, kDiskBlockBytes + 1, 0,
+      2 * kDiskBlockBytes};
+  std::vector<std::string> names;
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    const std::string& name = names.emplace_back(1, static_cast<char>('a' + index));
+    std::ofstream(path_ + "/" + name) << std::string(sizes[index], name[0]);
+  }
+  names.emplace_back("missing");
+  EXPECT_EQ(disk_->ReadFirstBlock("c").value(), std::string(kDiskBlockBytes, 'c'));
+  disk_->StartReadAhead(names, /*max_buffer_bytes=*/8 * kDiskBlockBytes);
+  for (size_t index = 0; index < sizes.size(); ++index) {
+    EXPECT_TRUE(disk_->ReadFile(names[index]).value() == std::string(sizes[index], names[index][0]))
+        << names[index];
+  }
+  EXPECT_THAT(disk_->ReadFile("missing").status().ToString(), testing::HasSubstr("missing"));
+  disk_->StopReadAhead();
+  EXPECT_EQ(disk_->ReadFile("b").value(), std::string(kDiskBlockBytes, 'b'));
 }
 
 TEST_P(FileDiskTest, LargeFileIsZeroFilledAndItsRemovalSparesAHardLink) {
