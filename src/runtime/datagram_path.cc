@@ -36,12 +36,16 @@ void DatagramPath::SetReceiveEnabled(bool enabled) {
 }
 
 size_t DatagramPath::Flush(std::string_view bytes, ByteBuffer& tcp_output) {
+  const bool is_urgent = non_urgent_bytes_ != bytes.size();
+  const DatagramSocket::Priority usual_priority = priority_;
   if (!bytes.empty() && std::exchange(skips_packet_spacing_, false)) {
     stream_.ExpireHold();
-    socket_.ExpireBacklog();
+    priority_ = DatagramSocket::Priority::kHigh;
+  } else if (!is_urgent && !stream_.is_flush_due()) {
+    priority_ = DatagramSocket::Priority::kLow;
   }
-  const bool is_urgent = non_urgent_bytes_ != bytes.size();
   const size_t sent_bytes = stream_.Flush(bytes, is_urgent, runtime_.GetTime(), tcp_output);
+  priority_ = usual_priority;
   if (sent_bytes > 0) {
     non_urgent_bytes_ = 0;
   } else if (!bytes.empty()) {

@@ -84,7 +84,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   DatagramSocketSet& sockets_;
   DatagramSocket& socket_;
   Owner& owner_;
-  const DatagramSocket::Priority priority_;
+  DatagramSocket::Priority priority_;  // The owner's, except during Flush.
   SocketAddress remote_;  // An acceptor learns the port from datagrams; it is 0 before.
   std::shared_ptr<PacketPacer> pacer_;  // Of remote_. Null before the first datagram.
   uint64_t& held_flush_count_;

@@ -3,13 +3,36 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/knobs.h"
 #include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
 
 constexpr size_t kMaxSocketCount = 16;
-constexpr size_t kMaxSpareBufferCount = 256;
+constexpr size_t kMaxLargeBufferCount = 256;
+
+void AppendSegment(std::string& bytes, uint64_t token, const SegmentHeader& header,
+                   std::string_view payload) {
+  bytes.append(reinterpret_cast<const char*>(&token), sizeof(token))
+      .append(reinterpret_cast<const char*>(&header), sizeof(header))
+      .append(payload);
+}
+
+SegmentHeader ReadSegmentHeader(const char* bytes) {
+  SegmentHeader header;
+  std::memcpy(&header, bytes, sizeof(header));
+  return header;
+}
+
+// Returns the header of the first `payload_bytes` of a segment. An acknowledgement would stop the
+// remote timer, which also covers the rest.
+SegmentHeader GetPrefixHeader(SegmentHeader header, size_t payload_bytes) {
+  header.ack_offset = 0;
+  header.payload_bytes = static_cast<uint32_t>(payload_bytes);
+  header.flags &= ~(SegmentHeader::kAckRequest | SegmentHeader::kRepairRequest);
+  return header;
+}
 
 }  // namespace
 
@@ -28,6 +51,7 @@ bool SocketAddress::IsLoopback() const {
 DatagramSocket::DatagramSocket(Counters& counters, const SocketAddress& address)
     : address_(address),
       sent_count_(counters.Get("datagrams_sent")),
+      sent_run_count_(counters.Get("datagram_runs_sent")),
       received_count_(counters.Get("datagrams_received")),
       shared_segment_count_(counters.Get("datagram_segments_shared")),
       postponed_count_(counters.Get("datagrams_postponed")) {}
@@ -45,87 +69,138 @@ void DatagramSocket::QueueSegment(const SocketAddress& destination, uint64_t tok
   const size_t byte_count = kSegmentOverheadBytes + payload.size();
   PAIRKV_CHECK(std::max(byte_count, max_shared_bytes) <= kMaxDatagramBytes,
                "byte_count={} max_shared_bytes={}", byte_count, max_shared_bytes);
-  SendQueue& queue = priority == Priority::kHigh ? high_priority_queue_ : backlog_;
   const size_t datagram_bytes = std::max(byte_count, max_shared_bytes);
-  DatagramRun*& run = queue.last_by_destination[destination];
-  const bool may_append = run != nullptr && run->datagram_bytes == datagram_bytes;
-  // Of the last datagram, or 0 if that is full.
-  const size_t used_bytes = may_append ? run->bytes.size() % datagram_bytes : 0;
-  if (used_bytes > 0 && used_bytes + byte_count <= datagram_bytes) {
-    ++shared_segment_count_;
-  } else if (!may_append || used_bytes > 0 || !HasSegmentationOffload() ||
-             run->bytes.size() + datagram_bytes >
-                 std::min(kMaxRunBytes, kMaxRunDatagramCount * datagram_bytes)) {
-    run = &queue.runs.emplace_back().run;
-    run->remote = destination;
-    run->datagram_bytes = datagram_bytes;
-    if (!spare_buffers_.empty()) {
-      run->bytes = std::move(spare_buffers_.back());
-      spare_buffers_.pop_back();
+  QueuedRun*& queued = last_runs_[destination];
+  if (queued != nullptr) {
+    if (queued->run.datagram_bytes == datagram_bytes &&
+        TryAppendSegment(queued->run, token, header, payload)) {
+      return RaisePriority(*queued, priority);
     }
+    RaisePriority(*queued, Priority::kHigh);  // It can collect nothing more.
   }
-  run->bytes.append(reinterpret_cast<const char*>(&token), sizeof(token))
-      .append(reinterpret_cast<const char*>(&header), sizeof(header))
-      .append(payload);
+  queued = spare_runs_.empty() ? &runs_.emplace_back() : spare_runs_.back();
+  queued->run.remote = destination;
+  queued->run.datagram_bytes = datagram_bytes;
+  queued->priority = priority;
+  queued->deadline = Time::max();
+  GetQueue(priority).PushBack(queued->hook);
+  AppendSegment(queued->run.bytes, token, header, payload);
+}
+
+void DatagramSocket::RaisePriority(QueuedRun& queued, Priority priority) {
+  if (priority >= queued.priority) return;
+  queued.priority = priority;
+  queued.deadline = Time::max();
+  GetQueue(priority).PushBack(queued.hook);
+}
+
+bool DatagramSocket::TryAppendSegment(DatagramRun& run, uint64_t token, SegmentHeader header,
+                                      std::string_view payload) {
+  const size_t datagram_count = run.CountDatagrams();
+  const size_t free_bytes = datagram_count * run.datagram_bytes - run.bytes.size();
+  if (kSegmentOverheadBytes + payload.size() <= free_bytes) {
+    ++shared_segment_count_;
+  } else if (!HasSegmentationOffload() || datagram_count == kMaxRunDatagramCount ||
+             (datagram_count + 1) * run.datagram_bytes > kMaxRunBytes) {
+    return false;
+  } else if (free_bytes > 0 && GetKnob(2) == 0) {
+    return false;
+  } else if (free_bytes <= kSegmentOverheadBytes) {
+    run.bytes.append(free_bytes, 0);  // No receiver has the token 0.
+  } else {
+    const size_t prefix_bytes = free_bytes - kSegmentOverheadBytes;
+    AppendSegment(run.bytes, token, GetPrefixHeader(header, prefix_bytes),
+                  payload.substr(0, prefix_bytes));
+    payload.remove_prefix(prefix_bytes);
+    header.offset += prefix_bytes;
+    header.payload_bytes = static_cast<uint32_t>(payload.size());
+  }
+  AppendSegment(run.bytes, token, header, payload);
+  return true;
 }
 
 void DatagramSocket::SendHighPriorityDatagrams() {
-  SendOldestRuns(high_priority_queue_, high_priority_queue_.runs.size());
+  TakeDueRuns(Priority::kHigh, {}, SIZE_MAX);
+  SendBatch();
 }
 
-bool DatagramSocket::SendDueDatagrams(Time now, size_t min_count) {
-  if (std::exchange(is_backlog_expired_, false)) SendQueuedDatagrams();
-  SendHighPriorityDatagrams();
-  std::deque<QueuedRun>& runs = backlog_.runs;
-  size_t count = std::min(runs.size(), min_count);
-  while (count < runs.size() && runs[count].deadline <= now) ++count;
-  SendOldestRuns(backlog_, count);
-  for (auto queued = runs.rbegin(); queued != runs.rend() && queued->deadline == Time::max();
-       ++queued) {
-    queued->deadline = now + kMaxBacklogDelay;
+bool DatagramSocket::SendDueDatagrams(Time now, SendPolicy policy) {
+  TakeDueRuns(Priority::kHigh, now, SIZE_MAX);
+  TakeDueRuns(Priority::kNormal, now, policy.min_count);
+  TakeDueRuns(Priority::kLow, now, policy.holds_low_priority ? 0 : SIZE_MAX);
+  SendBatch();
+  return !GetQueue(Priority::kNormal).empty();
+}
+
+void DatagramSocket::TakeDueRuns(Priority priority, Time now, size_t min_count) {
+  IntrusiveList<QueuedRun>& queue = GetQueue(priority);
+  for (size_t count = 0; !queue.empty() && (count < min_count || queue.front()->deadline <= now);
+       ++count) {
+    QueuedRun& queued = *queue.front();
+    const auto last = last_runs_.find(queued.run.remote);
+    if (last->second == &queued) last_runs_.erase(last);
+    spare_runs_.PushBack(queued.hook);
+    batch_.push_back(&queued.run);
+    if (batch_.size() == kBatchSize) SendBatch();
+  }
+  if (queue.empty() || queue.back()->deadline != Time::max()) return;
+  queue.ForEach([&](QueuedRun& queued) {
+    if (queued.deadline != Time::max()) return;
+    queued.deadline = now + Duration(GetKnob(priority == Priority::kLow ? 3 : 1));
     ++postponed_count_;
-  }
-  return !runs.empty();
+  });
 }
 
-void DatagramSocket::SendQueuedDatagrams() {
-  SendHighPriorityDatagrams();
-  SendOldestRuns(backlog_, backlog_.runs.size());
-}
-
-void DatagramSocket::SendOldestRuns(SendQueue& queue, size_t count) {
-  while (count > 0) {
-    for (; count > 0 && batch_.size() < kBatchSize; --count, queue.runs.pop_front()) {
-      DatagramRun& run = queue.runs.front().run;
-      const auto last = queue.last_by_destination.find(run.remote);
-      if (last->second == &run) queue.last_by_destination.erase(last);
-      sent_count_ += run.CountDatagrams();
-      batch_.push_back(std::move(run));
+void DatagramSocket::SendBatch() {
+  if (batch_.empty()) return;
+  TransmitDatagrams(batch_);
+  sent_run_count_ += batch_.size();
+  for (DatagramRun* run : batch_) {
+    sent_count_ += run->CountDatagrams();
+    run->bytes.clear();
+    // Every buffer would otherwise grow to the size of the longest run.
+    if (run->bytes.capacity() > kMaxDatagramBytes && runs_.size() > kMaxLargeBufferCount) {
+      run->bytes.shrink_to_fit();
     }
-    TransmitDatagrams(batch_);
-    for (DatagramRun& run : batch_) {
-      if (spare_buffers_.size() == kMaxSpareBufferCount) break;
-      // Every buffer would otherwise grow to the size of the longest run.
-      if (spare_buffers_.size() >= kBatchSize && run.bytes.capacity() > kMaxDatagramBytes) continue;
-      spare_buffers_.emplace_back(std::move(run.bytes)).clear();
-    }
-    batch_.clear();
   }
+  batch_.clear();
 }
 
-void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::string_view datagram) {
+void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::span<char> datagram) {
   ++received_count_;
   while (datagram.size() >= kSegmentOverheadBytes) {
     uint64_t token = 0;
-    SegmentHeader header;
     std::memcpy(&token, datagram.data(), sizeof(token));
-    std::memcpy(&header, datagram.data() + sizeof(token), sizeof(header));
-    const std::string_view segment =
-        datagram.substr(sizeof(token), sizeof(header) + header.payload_bytes);
-    datagram.remove_prefix(sizeof(token) + segment.size());
-    receivers_.prefetch(token);
-    received_segments_.push_back({&source, token, segment});
+    const size_t byte_count =
+        kSegmentOverheadBytes + ReadSegmentHeader(&datagram[sizeof(token)]).payload_bytes;
+    if (byte_count > datagram.size()) return;
+    const std::span<char> segment = datagram.subspan(sizeof(token), byte_count - sizeof(token));
+    if (datagram.data() != received_end_ || !TryJoinSegment(token, segment)) {
+      receivers_.prefetch(token);
+      received_segments_.push_back({&source, token, segment});
+    }
+    datagram = datagram.subspan(byte_count);
+    received_end_ = datagram.data();
   }
+}
+
+bool DatagramSocket::TryJoinSegment(uint64_t token, std::span<char> segment) {
+  ReceivedSegment& last = received_segments_.back();
+  if (last.token != token) return false;
+  const SegmentHeader last_header = ReadSegmentHeader(last.bytes.data());
+  SegmentHeader header = ReadSegmentHeader(segment.data());
+  const size_t payload_bytes = header.payload_bytes;
+  header.offset -= last_header.payload_bytes;
+  header.payload_bytes += last_header.payload_bytes;
+  if (last_header.payload_bytes == 0 ||
+      last_header != GetPrefixHeader(header, last_header.payload_bytes)) {
+    return false;
+  }
+  std::memcpy(last.bytes.data(), &header, sizeof(header));
+  std::memmove(last.bytes.data() + last.bytes.size(), segment.data() + sizeof(header),
+               payload_bytes);
+  last.bytes = {last.bytes.data(), last.bytes.size() + payload_bytes};
+  return true;
 }
 
 void DatagramSocket::DispatchSegments() {
@@ -142,7 +217,7 @@ void DatagramSocket::DispatchSegments() {
   InputPreviewer* last_previewer = nullptr;
   for (const ReceivedSegment& segment : received_segments_) {
     if (segment.receiver == nullptr) continue;
-    InputPreviewer* previewer = segment.receiver->PreviewDatagram(segment.bytes);
+    InputPreviewer* previewer = segment.receiver->PreviewDatagram(segment.view());
     if (previewer == nullptr || previewer == last_previewer) continue;
     if (last_previewer != nullptr) last_previewer->Finish();
     last_previewer = previewer;
@@ -150,10 +225,11 @@ void DatagramSocket::DispatchSegments() {
   if (last_previewer != nullptr) last_previewer->Finish();
   for (const ReceivedSegment& segment : received_segments_) {
     if (const auto entry = receivers_.find(segment.token); entry != receivers_.end()) {
-      entry->second.receiver->OnDatagram(*segment.source, segment.bytes);
+      entry->second.receiver->OnDatagram(*segment.source, segment.view());
     }
   }
   received_segments_.clear();
+  received_end_ = nullptr;
 }
 
 DatagramSocket* DatagramSocketSet::GetSocket(const SocketAddress& address) {
@@ -197,9 +273,9 @@ void DatagramSocketSet::SendHighPriorityDatagrams() {
   for (const auto& socket : sockets_) socket->SendHighPriorityDatagrams();
 }
 
-bool DatagramSocketSet::SendDueDatagrams(Time now, size_t min_count) {
+bool DatagramSocketSet::SendDueDatagrams(Time now, DatagramSocket::SendPolicy policy) {
   bool has_backlog = false;
-  for (const auto& socket : sockets_) has_backlog |= socket->SendDueDatagrams(now, min_count);
+  for (const auto& socket : sockets_) has_backlog |= socket->SendDueDatagrams(now, policy);
   return has_backlog;
 }
 

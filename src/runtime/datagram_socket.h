@@ -6,6 +6,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <array>
 #include <deque>
 #include <memory>
 #include <span>
@@ -15,6 +16,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/counters.h"
+#include "common/intrusive_list.h"
 #include "runtime/packet_pacer.h"
 #include "runtime/runtime.h"
 #include "runtime/segment_header.h"
@@ -84,22 +86,28 @@ class DatagramSocket {
   uint64_t RegisterReceiver(Receiver& receiver, size_t prefetch_bytes = 0);
   void UnregisterReceiver(uint64_t token) { receivers_.erase(token); }
 
-  // Whether a datagram may wait for further segments while the loop is busy. All segments of one
-  // stream must have the same value.
-  enum class Priority : uint8_t { kHigh, kNormal };
+  // How long a segment may wait for further ones to its destination. It leaves with the most urgent
+  // of them.
+  enum class Priority : uint8_t {
+    kHigh,    // Not at all.
+    kNormal,  // While the loop has a backlog.
+    kLow,     // Whenever SendPolicy allows it.
+  };
+  struct SendPolicy {
+    size_t min_count = kDatagramsPerIteration;  // Of the runs with Priority::kNormal.
+    bool holds_low_priority = false;
+  };
 
-  // Appends a segment to the last queued datagram to `destination` if that then has at most
-  // `max_shared_bytes`, and otherwise starts a datagram. An error loses the datagram.
+  // Appends a segment to the queued datagrams to `destination`, each of at most `max_shared_bytes`
+  // unless the segment is larger. It may be split between two. An error loses the datagram.
   void QueueSegment(const SocketAddress& destination, uint64_t token, const SegmentHeader& header,
                     std::string_view payload, size_t max_shared_bytes,
                     Priority priority = Priority::kNormal);
   void SendHighPriorityDatagrams();
-  // Ends a loop iteration. Of the normal runs, sends the oldest `min_count` and those that are
-  // overdue. Returns true if others remain.
-  bool SendDueDatagrams(Time now, size_t min_count);
-  void SendQueuedDatagrams();
-  // The next SendDueDatagrams sends everything.
-  void ExpireBacklog() { is_backlog_expired_ = true; }
+  // Ends a loop iteration. Sends the runs that `policy` selects, and those that are overdue.
+  // Returns true if some with Priority::kNormal remain.
+  bool SendDueDatagrams(Time now, SendPolicy policy);
+  void SendQueuedDatagrams() { SendDueDatagrams({}, {.min_count = SIZE_MAX}); }
 
  protected:
   static constexpr size_t kBatchSize = 32;
@@ -119,10 +127,11 @@ class DatagramSocket {
   // Returns an unpredictable number.
   virtual uint64_t GenerateToken() = 0;
   // Sends at most kBatchSize `runs`. Each datagram may be lost, duplicated or delayed.
-  virtual void TransmitDatagrams(std::span<DatagramRun> runs) = 0;
+  virtual void TransmitDatagrams(std::span<DatagramRun* const> runs) = 0;
   // Adds the segments of a received `datagram` to a batch. Both arguments stay valid until
-  // DispatchSegments, which passes each segment to its receiver.
-  void AddReceivedDatagram(const SocketAddress& source, std::string_view datagram);
+  // DispatchSegments, which passes each segment to its receiver. If `datagram` directly follows the
+  // previous one in memory, the parts of a split segment are joined in place.
+  void AddReceivedDatagram(const SocketAddress& source, std::span<char> datagram);
   void DispatchSegments();
 
  private:
@@ -131,34 +140,48 @@ class DatagramSocket {
     size_t prefetch_bytes = 0;
   };
   struct ReceivedSegment {
+    std::string_view view() const { return {bytes.data(), bytes.size()}; }
+
     const SocketAddress* source = nullptr;
     uint64_t token = 0;
-    std::string_view bytes;
+    std::span<char> bytes;
     Receiver* receiver = nullptr;  // Valid until the first OnDatagram of the batch.
   };
   struct QueuedRun {
     DatagramRun run;
-    Time deadline = Time::max();  // Set at the end of the iteration that queued it.
-  };
-  struct SendQueue {
-    std::deque<QueuedRun> runs;
-    absl::flat_hash_map<SocketAddress, DatagramRun*> last_by_destination;  // Into `runs`.
+    Priority priority = Priority::kHigh;
+    Time deadline = Time::max();     // Set at the end of the iteration that queued it.
+    ListHook<QueuedRun> hook{this};  // In the queue of `priority`, or in `spare_runs_`.
   };
 
-  void SendOldestRuns(SendQueue& queue, size_t count);
+  IntrusiveList<QueuedRun>& GetQueue(Priority priority) {
+    return queues_[static_cast<size_t>(priority)];
+  }
+  void RaisePriority(QueuedRun& queued, Priority priority);
+  // Returns false if `run` has no room for the segment.
+  bool TryAppendSegment(DatagramRun& run, uint64_t token, SegmentHeader header,
+                        std::string_view payload);
+  // Adds the oldest `min_count` runs of `priority`, and the overdue ones, to the batch.
+  void TakeDueRuns(Priority priority, Time now, size_t min_count);
+  void SendBatch();
+  // Returns true after appending the payload of `segment` to the last received one.
+  bool TryJoinSegment(uint64_t token, std::span<char> segment);
 
   const SocketAddress address_;
   absl::flat_hash_map<uint64_t, Registration> receivers_;
   std::vector<ReceivedSegment> received_segments_;
   uint64_t& sent_count_;
+  uint64_t& sent_run_count_;
   uint64_t& received_count_;
   uint64_t& shared_segment_count_;
   uint64_t& postponed_count_;
-  SendQueue high_priority_queue_;
-  SendQueue backlog_;
-  bool is_backlog_expired_ = false;
-  std::vector<DatagramRun> batch_;  // Empty between calls.
-  std::vector<std::string> spare_buffers_;
+  const char* received_end_ = nullptr;  // Of the last received segment, before any joining.
+  std::deque<QueuedRun> runs_;          // Queued and spare ones.
+  std::array<IntrusiveList<QueuedRun>, 3> queues_;
+  IntrusiveList<QueuedRun> spare_runs_;
+  // The last queued run to each destination. Any earlier one has Priority::kHigh.
+  absl::flat_hash_map<SocketAddress, QueuedRun*> last_runs_;
+  std::vector<DatagramRun*> batch_;  // Empty between calls.
 };
 
 // At most one socket for each local address, opened on demand and kept until the loop ends.
@@ -180,7 +203,7 @@ class DatagramSocketSet {
   std::shared_ptr<PacketPacer> GetPacer(const SocketAddress& local, const SocketAddress& remote);
   // See DatagramSocket.
   void SendHighPriorityDatagrams();
-  bool SendDueDatagrams(Time now, size_t min_count = DatagramSocket::kDatagramsPerIteration);
+  bool SendDueDatagrams(Time now, DatagramSocket::SendPolicy policy);
   void SendQueuedDatagrams();
 
   // See HybridStream::Delegate.

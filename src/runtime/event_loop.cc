@@ -12,6 +12,7 @@
 #include <random>
 
 #include "absl/time/time.h"
+#include "common/knobs.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
@@ -202,10 +203,11 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   void WaitForEvents(Time start_time, Duration timeout) {
-    // An interval would limit a TCP stream to one buffer of bytes for each poll.
-    if (const Duration interval = poll_moderator_.GetInterval(start_time);
-        interval > Duration::zero() && !poller_->had_stream_events()) {
-      WaitForPost(std::min(timeout, last_wake_time_ + interval - start_time));
+    if (const Duration interval = poll_interval_; interval > Duration::zero()) {
+      const Duration remaining = last_wake_time_ + interval - start_time;
+      if (GetKnob(5) != 0 && timeout > Duration::zero()) timeout = remaining;
+      if (GetKnob(4) != 0) return poller_->WaitForOtherEvents(std::max(Duration::zero(), std::min(timeout, remaining)));
+      WaitForPost(std::min(timeout, remaining));
       return poller_->WaitForEvents(Duration::zero());
     }
     if (spin_policy_.IsReviewDue(start_time)) {
@@ -222,6 +224,11 @@ class LinuxEventLoop final : public EventLoop {
     }
     poller_->WaitForEvents(timeout - spin_duration);
     spin_policy_.RecordSleep(ReadPreciseTime() - now);
+  }
+
+  Duration GetPollInterval() {
+    // An interval would limit a TCP stream to one buffer of bytes for each poll.
+    return poll_interval_ = poller_->had_stream_events() ? Duration::zero() : poll_moderator_.GetInterval(cached_time_);
   }
 
   void WaitForPost(Duration timeout) {
@@ -253,7 +260,8 @@ class LinuxEventLoop final : public EventLoop {
     // Other nodes work on their messages while this one answers its clients.
     socket_connections_.flush_queue.FlushConnections(
         [this] { datagram_sockets_.SendHighPriorityDatagrams(); });
-    has_datagram_backlog_ = datagram_sockets_.SendDueDatagrams(cached_time_);
+    has_datagram_backlog_ = datagram_sockets_.SendDueDatagrams(
+        cached_time_, {.min_count = static_cast<size_t>(options_.max_poll_interval == Duration::zero() ? GetKnob(0) : 24), .holds_low_priority = GetPollInterval() > Duration::zero() && GetKnob(3) > 0});
   }
 
   std::vector<Callback> TakePosted() {
@@ -288,6 +296,7 @@ class LinuxEventLoop final : public EventLoop {
   bool has_datagram_backlog_ = false;
   Time cached_time_{};
   Time last_wake_time_{};
+  Duration poll_interval_{};
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
   DurationHistogram& iteration_durations_ = counters().GetHistogram("event_loop_iteration");
 

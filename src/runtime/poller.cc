@@ -38,7 +38,17 @@ void Poller::Unwatch(int descriptor) {
 }
 
 void Poller::WaitForEvents(Duration timeout) {
-  PollDescriptors(timeout);
+  PollDescriptors(polled_, timeout);
+  CollectEvents();
+}
+
+void Poller::WaitForOtherEvents(Duration timeout) {
+  for (pollfd& entry : polled_) entry.revents = POLLIN;
+  PollDescriptors(std::span(polled_).last(1), timeout);
+  CollectEvents();
+}
+
+void Poller::CollectEvents() {
   // Room for every descriptor lets one iteration pass all ready input before any timer runs.
   events_.resize(entries_.size() + 1);
   ready_count_ = 0;
@@ -95,13 +105,13 @@ int Poller::SetInterest(int descriptor, Interest interest) {
   return 0;
 }
 
-void Poller::PollDescriptors(Duration timeout) {
+void Poller::PollDescriptors(std::span<pollfd> descriptors, Duration timeout) {
   timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-  while (ppoll(polled_.data(), polled_.size(), &limit, nullptr) < 0) {
+  while (ppoll(descriptors.data(), descriptors.size(), &limit, nullptr) < 0) {
     if (errno != EINTR) {
       // RLIMIT_NOFILE has been lowered below their count, so each descriptor must be tried.
       std::this_thread::sleep_for(std::min<Duration>(timeout, std::chrono::milliseconds(1)));
-      for (pollfd& entry : polled_) entry.revents = POLLIN;
+      for (pollfd& entry : descriptors) entry.revents = POLLIN;
       return;
     }
     limit = {};

@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "absl/status/statusor.h"
@@ -52,6 +53,8 @@ class Poller {
 
   // Collects ready events, blocking for at most `timeout`.
   void WaitForEvents(Duration timeout);
+  // As WaitForEvents, but the busy descriptors do not end the wait, and then count as readable.
+  void WaitForOtherEvents(Duration timeout);
   bool has_events() const { return ready_count_ > 0; }
   // Passes the collected events to their watchers.
   void DispatchEvents();
@@ -70,8 +73,9 @@ class Poller {
 
   uint64_t GetToken(int descriptor) const;
   int SetInterest(int descriptor, Interest interest);
-  // Sets each `revents` of polled_.
-  void PollDescriptors(Duration timeout);
+  // Sets each `revents` of `descriptors`.
+  static void PollDescriptors(std::span<pollfd> descriptors, Duration timeout);
+  void CollectEvents();
   void ReceiveInput(int descriptor);
 
   FileDescriptor epoll_;

@@ -39,6 +39,8 @@ struct SegmentHeader {
   uint8_t process_spacing = 0;  // What the sender's SpacingController asks of all its peers.
   uint8_t path_spacing = 0;     // What the sender applies, and bases its acknowledgement timer on.
   uint8_t ack_age = 0;          // 1 + the time since the last byte arrived, or 0 if out of range.
+
+  bool operator==(const SegmentHeader&) const = default;
 };
 
 // A segment without a payload that tests whether datagrams arrive, or answers such a test.

@@ -79,9 +79,9 @@ class UdpSocket final : public DatagramSocket {
     return token;
   }
 
-  void TransmitDatagrams(std::span<DatagramRun> runs) override {
+  void TransmitDatagrams(std::span<DatagramRun* const> runs) override {
     for (size_t index = 0; index < runs.size(); ++index) {
-      DatagramRun& run = runs[index];
+      DatagramRun& run = *runs[index];
       send_batch_.fields[index].remote = run.remote;
       send_batch_.fields[index].size.datagram_bytes = static_cast<uint16_t>(run.datagram_bytes);
       send_batch_.SetMessage(index, run.bytes, run.bytes.size() > run.datagram_bytes);
@@ -89,10 +89,10 @@ class UdpSocket final : public DatagramSocket {
     for (size_t index = 0; index < runs.size();) {
       const int result = sendmmsg(socket_.get(), &send_batch_.messages[index],
                                   static_cast<unsigned>(runs.size() - index), 0);
-      if (result < 0 && runs[index].CountDatagrams() > 1) {
+      if (result < 0 && runs[index]->CountDatagrams() > 1) {
         // The device cannot compute checksums.
         if (errno == EIO) has_segmentation_offload_ = false;
-        SendSeparately(runs[index]);
+        SendSeparately(*runs[index]);
       }
       index += static_cast<size_t>(std::max(result, 1));
     }
@@ -120,12 +120,12 @@ class UdpSocket final : public DatagramSocket {
       for (size_t index = 0; index < count; ++index) {
         const mmsghdr& message = receive_batch_.messages[index];
         const auto& [remote, vector, size] = receive_batch_.fields[index];
-        const std::string_view bytes(static_cast<char*>(vector.iov_base), message.msg_len);
+        const std::span<char> bytes(static_cast<char*>(vector.iov_base), message.msg_len);
         const bool is_run = message.msg_hdr.msg_controllen > 0 && size.datagram_bytes > 0;
         const size_t datagram_bytes = is_run ? size.datagram_bytes : bytes.size();
         size_t offset = 0;
         do {
-          AddReceivedDatagram(remote, bytes.substr(offset, datagram_bytes));
+          AddReceivedDatagram(remote, bytes.subspan(offset, std::min(datagram_bytes, bytes.size() - offset)));
           ++total;
         } while ((offset += datagram_bytes) < bytes.size());
         ResetReceiveMessage(index);
