@@ -4,7 +4,6 @@
 
 #include "bench/key_space.h"
 #include "bench/task_queue.h"
-#include "common/knobs.h"
 
 namespace pairkv::bench {
 namespace {
@@ -38,17 +37,6 @@ absl::StatusOr<std::unique_ptr<WorkerPool>> WorkerPool::Create(
     worker.index = index;
     worker.loop = *std::move(loop);
     worker.thread = std::thread([&worker] {
-      if (cpu_set_t cores; GetKnob(7) > 0 && sched_getaffinity(0, sizeof(cores), &cores) == 0) {
-        std::vector<int> allowed;
-        for (int core = 0; core < CPU_SETSIZE; ++core) {
-          if (CPU_ISSET(core, &cores)) allowed.push_back(core);
-        }
-        CPU_ZERO(&cores);
-        for (int offset = 0; offset < GetKnob(7); ++offset) {
-          CPU_SET(allowed[(worker.index * GetKnob(7) + offset) % allowed.size()], &cores);
-        }
-        sched_setaffinity(0, sizeof(cores), &cores);
-      }
       worker.loop->Run();
       worker.backends.clear();
     });

@@ -5,7 +5,6 @@
 
 #include "client/operation_codec.h"
 #include "common/check.h"
-#include "common/knobs.h"
 #include "protocol/relative_ttl.h"
 
 namespace pairkv {
@@ -23,7 +22,7 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
   const bool has_token = IsTokenKey(operations[0].key);
   if ((has_token && context.now() < context.one_round_token_time) ||
       dispatcher.round_trip() > context.tuning().max_one_round_latency ||
-      dispatcher.HasLoad(GetKnob(6)) ||
+      dispatcher.HasLoad(context.options.one_round.max_load) ||
       std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
   }

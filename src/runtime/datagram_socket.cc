@@ -3,14 +3,13 @@
 #include <cstring>
 
 #include "common/check.h"
-#include "common/knobs.h"
 #include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
 
 constexpr size_t kMaxSocketCount = 16;
-constexpr size_t kMaxLargeBufferCount = 256;
+constexpr size_t kMaxSpareRunBytes = size_t{8} << 20U;  // Of all runs of a socket.
 
 void AppendSegment(std::string& bytes, uint64_t token, const SegmentHeader& header,
                    std::string_view payload) {
@@ -103,8 +102,6 @@ bool DatagramSocket::TryAppendSegment(DatagramRun& run, uint64_t token, SegmentH
   } else if (!HasSegmentationOffload() || datagram_count == kMaxRunDatagramCount ||
              (datagram_count + 1) * run.datagram_bytes > kMaxRunBytes) {
     return false;
-  } else if (free_bytes > 0 && GetKnob(2) == 0) {
-    return false;
   } else if (free_bytes <= kSegmentOverheadBytes) {
     run.bytes.append(free_bytes, 0);  // No receiver has the token 0.
   } else {
@@ -146,8 +143,8 @@ void DatagramSocket::TakeDueRuns(Priority priority, Time now, size_t min_count) 
   if (queue.empty() || queue.back()->deadline != Time::max()) return;
   queue.ForEach([&](QueuedRun& queued) {
     if (queued.deadline != Time::max()) return;
-    queued.deadline = now + Duration(GetKnob(priority == Priority::kLow ? 3 : 1));
-    ++postponed_count_;
+    queued.deadline = now + kMaxBacklogDelay;
+    postponed_count_ += priority == Priority::kNormal ? 1 : 0;
   });
 }
 
@@ -159,7 +156,7 @@ void DatagramSocket::SendBatch() {
     sent_count_ += run->CountDatagrams();
     run->bytes.clear();
     // Every buffer would otherwise grow to the size of the longest run.
-    if (run->bytes.capacity() > kMaxDatagramBytes && runs_.size() > kMaxLargeBufferCount) {
+    if (run->bytes.capacity() > kMaxSpareRunBytes / runs_.size()) {
       run->bytes.shrink_to_fit();
     }
   }
@@ -175,7 +172,7 @@ void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::span<
         kSegmentOverheadBytes + ReadSegmentHeader(&datagram[sizeof(token)]).payload_bytes;
     if (byte_count > datagram.size()) return;
     const std::span<char> segment = datagram.subspan(sizeof(token), byte_count - sizeof(token));
-    if (datagram.data() != received_end_ || !TryJoinSegment(token, segment)) {
+    if (datagram.data() != received_end_ || !TryJoinSegment(source, token, segment)) {
       receivers_.prefetch(token);
       received_segments_.push_back({&source, token, segment});
     }
@@ -184,14 +181,15 @@ void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::span<
   }
 }
 
-bool DatagramSocket::TryJoinSegment(uint64_t token, std::span<char> segment) {
+bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token, std::span<char> segment) {
   ReceivedSegment& last = received_segments_.back();
-  if (last.token != token) return false;
+  if (last.token != token || *last.source != source) return false;
   const SegmentHeader last_header = ReadSegmentHeader(last.bytes.data());
   SegmentHeader header = ReadSegmentHeader(segment.data());
   const size_t payload_bytes = header.payload_bytes;
   header.offset -= last_header.payload_bytes;
   header.payload_bytes += last_header.payload_bytes;
+  // The fields of a probe, which has no payload, have other meanings.
   if (last_header.payload_bytes == 0 ||
       last_header != GetPrefixHeader(header, last_header.payload_bytes)) {
     return false;

@@ -165,7 +165,7 @@ class DatagramSocket {
   void TakeDueRuns(Priority priority, Time now, size_t min_count);
   void SendBatch();
   // Returns true after appending the payload of `segment` to the last received one.
-  bool TryJoinSegment(uint64_t token, std::span<char> segment);
+  bool TryJoinSegment(const SocketAddress& source, uint64_t token, std::span<char> segment);
 
   const SocketAddress address_;
   absl::flat_hash_map<uint64_t, Registration> receivers_;

@@ -1,6 +1,5 @@
 #include "runtime/event_loop.h"
 
-#include <poll.h>
 #include <sched.h>
 #include <sys/eventfd.h>
 
@@ -11,8 +10,6 @@
 #include <mutex>
 #include <random>
 
-#include "absl/time/time.h"
-#include "common/knobs.h"
 #include "runtime/clock.h"
 #include "runtime/file_descriptor.h"
 #include "runtime/file_disk.h"
@@ -203,12 +200,9 @@ class LinuxEventLoop final : public EventLoop {
   }
 
   void WaitForEvents(Time start_time, Duration timeout) {
-    if (const Duration interval = poll_interval_; interval > Duration::zero()) {
-      const Duration remaining = last_wake_time_ + interval - start_time;
-      if (GetKnob(5) != 0 && timeout > Duration::zero()) timeout = remaining;
-      if (GetKnob(4) != 0) return poller_->WaitForOtherEvents(std::max(Duration::zero(), std::min(timeout, remaining)));
-      WaitForPost(std::min(timeout, remaining));
-      return poller_->WaitForEvents(Duration::zero());
+    if (poll_interval_ > Duration::zero()) {
+      return poller_->WaitForOtherEvents(
+          std::clamp(last_wake_time_ + poll_interval_ - start_time, Duration::zero(), timeout));
     }
     if (spin_policy_.IsReviewDue(start_time)) {
       const std::optional<Duration> run_queue_time =
@@ -224,18 +218,6 @@ class LinuxEventLoop final : public EventLoop {
     }
     poller_->WaitForEvents(timeout - spin_duration);
     spin_policy_.RecordSleep(ReadPreciseTime() - now);
-  }
-
-  Duration GetPollInterval() {
-    // An interval would limit a TCP stream to one buffer of bytes for each poll.
-    return poll_interval_ = poller_->had_stream_events() ? Duration::zero() : poll_moderator_.GetInterval(cached_time_);
-  }
-
-  void WaitForPost(Duration timeout) {
-    if (timeout <= Duration::zero()) return;
-    pollfd descriptor{.fd = wakeup_.get(), .events = POLLIN};
-    const timespec limit = absl::ToTimespec(absl::FromChrono(timeout));
-    ppoll(&descriptor, 1, &limit, nullptr);
   }
 
   Duration GetWaitTimeout() const {
@@ -260,8 +242,12 @@ class LinuxEventLoop final : public EventLoop {
     // Other nodes work on their messages while this one answers its clients.
     socket_connections_.flush_queue.FlushConnections(
         [this] { datagram_sockets_.SendHighPriorityDatagrams(); });
+    // An interval would limit a TCP stream to one buffer of bytes for each poll.
+    poll_interval_ =
+        poller_->had_stream_events() ? Duration::zero() : poll_moderator_.GetInterval(cached_time_);
+    // The next iteration starts within that interval, so the held datagrams need no timer.
     has_datagram_backlog_ = datagram_sockets_.SendDueDatagrams(
-        cached_time_, {.min_count = static_cast<size_t>(options_.max_poll_interval == Duration::zero() ? GetKnob(0) : 24), .holds_low_priority = GetPollInterval() > Duration::zero() && GetKnob(3) > 0});
+        cached_time_, {.holds_low_priority = poll_interval_ > Duration::zero()});
   }
 
   std::vector<Callback> TakePosted() {
@@ -296,7 +282,7 @@ class LinuxEventLoop final : public EventLoop {
   bool has_datagram_backlog_ = false;
   Time cached_time_{};
   Time last_wake_time_{};
-  Duration poll_interval_{};
+  Duration poll_interval_{};  // Of the next wait, or 0.
   uint64_t& iteration_count_ = counters().Get("event_loop_iterations");
   DurationHistogram& iteration_durations_ = counters().GetHistogram("event_loop_iteration");
 

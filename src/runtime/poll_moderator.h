@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/knobs.h"
 #include "common/types.h"
 
 namespace pairkv {
@@ -34,7 +33,7 @@ class PollModerator {
     const Duration mean_gap = (now - std::exchange(window_start_time_, now)) / reply_count;
     const Duration mean_round_trip = std::exchange(round_trip_sum_, {}) / reply_count;
     interval_ = std::min(
-        {max_interval_, mean_round_trip / GetKnob(8), (GetKnob(8) == 5 ? 3 : 6) * mean_gap});
+        {max_interval_, mean_round_trip / kRoundTripDivisor, kMaxRepliesPerInterval * mean_gap});
     if (interval_ < mean_gap) interval_ = Duration::zero();
   }
 

@@ -40,20 +40,27 @@ class SimDatagramSocket final : public DatagramSocket {
 
   bool HasSegmentationOffload() const override { return port_.host % 4 != 3; }
 
-  void TransmitDatagrams(std::span<DatagramRun> runs) override {
+  void TransmitDatagrams(std::span<DatagramRun* const> runs) override {
     if (!process_.is_alive()) return;
-    for (const DatagramRun& run : runs) {
-      for (size_t index = 0; index < run.CountDatagrams(); ++index) {
-        const std::string_view bytes = run.GetDatagram(index);
+    for (const DatagramRun* run : runs) {
+      for (size_t index = 0; index < run->CountDatagrams(); ++index) {
+        const std::string_view bytes = run->GetDatagram(index);
         process_.network().simulation().MixIntoHash(HashBytes(bytes));
-        process_.network().SendDatagram(port_, GetPort(run.remote), bytes);
+        process_.network().SendDatagram(port_, GetPort(run->remote), bytes);
       }
     }
   }
 
   void ReceiveDatagrams() {
     const auto datagrams = std::exchange(pending_, {});
-    for (const auto& [source, bytes] : datagrams) AddReceivedDatagram(source, bytes);
+    // As after receive offload, the datagrams of one source follow each other in one buffer.
+    std::string buffer;
+    for (const auto& [source, bytes] : datagrams) buffer += bytes;
+    std::span<char> remainder(buffer);
+    for (const auto& [source, bytes] : datagrams) {
+      AddReceivedDatagram(source, remainder.first(bytes.size()));
+      remainder = remainder.subspan(bytes.size());
+    }
     DispatchSegments();
   }
 
@@ -186,7 +193,7 @@ bool SimDatagramStack::FlushOutput() {
   connections_.flush_queue.FlushConnections();
   // The simulated load is too light for a backlog at the real count.
   const size_t min_count = process_.ShouldYield() ? 1 : DatagramSocket::kDatagramsPerIteration;
-  return sockets_.SendDueDatagrams(process_.GetTime(), min_count) ||
+  return sockets_.SendDueDatagrams(process_.GetTime(), {.min_count = min_count}) ||
          !connections_.flush_queue.empty();
 }
 
