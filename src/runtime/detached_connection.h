@@ -8,6 +8,7 @@
 
 #include "common/byte_buffer.h"
 #include "runtime/file_descriptor.h"
+#include "runtime/tls_record_layer.h"
 
 namespace pairkv {
 
@@ -15,7 +16,8 @@ struct DetachedConnection {
   FileDescriptor socket;
   ByteBuffer socket_input;  // Read from `socket`, and not consumed.
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_session{nullptr, &SSL_free};
-  ByteBuffer decrypted_input;  // Precedes `socket_input`.
+  TlsRecordLayer tls_record_layer;  // If started, there is no `tls_session`.
+  ByteBuffer decrypted_input;       // Precedes `socket_input`.
 };
 
 }  // namespace pairkv
