@@ -1,2 +1,2 @@
 pairkv_add_module(simulated_cluster pairkv_simulation pairkv_node pairkv_controller pairkv_client
-  pairkv_resp pairkv_backup pairkv_chaos pairkv_checker)
+  pairkv_resp pairkv_backup pairkv_feed pairkv_chaos pairkv_checker)

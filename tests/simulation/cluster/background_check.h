@@ -13,6 +13,8 @@ class BackgroundCheck {
 
   // Starts no more calls. Those in flight are still checked.
   void Stop() { is_running_ = false; }
+  // Follows Stop and the convergence of the cluster. It may run the simulation.
+  virtual void Finish() {}
   // The first violation.
   const absl::Status& status() const { return status_; }
 
@@ -58,6 +60,14 @@ std::unique_ptr<BackgroundCheck> StartPipelineCheck(SimCluster& cluster,
 // Takes backups into one directory during a LedgerLoad. Each must be a consistent cut. Needs a
 // cluster that loses no bucket.
 std::unique_ptr<BackgroundCheck> StartBackupCheck(SimCluster& cluster, bool uses_default_hold);
+
+struct FeedCheckOptions {
+  bool starts_on = false;  // Before the first write. Otherwise it is turned on and off at random.
+  bool may_lose_buckets = false;
+};
+// Reads the feed during a LedgerLoad, with restarts of the reader. Its replay on each backup must
+// be a serial order, and end in the cluster's keys, unless it reports a gap after that backup.
+std::unique_ptr<BackgroundCheck> StartFeedCheck(SimCluster& cluster, FeedCheckOptions options);
 
 }  // namespace pairkv
 

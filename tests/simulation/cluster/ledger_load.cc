@@ -134,6 +134,32 @@ absl::Status LedgerLoad::CheckCut(const StoredValues& values, Time start_time) c
   return absl::OkStatus();
 }
 
+absl::Status LedgerLoad::CheckSerialStep(
+    std::span<const Mutation> mutations,
+    absl::FunctionRef<size_t(const std::string&)> get_length) const {
+  std::vector<size_t> ids;  // Of the keys that a call creates beside each of its ledgers.
+  for (const Mutation& mutation : mutations) {
+    const std::string_view suffix = mutation.key.substr(mutation.key.find('}') + 1);
+    if (mutation.key.starts_with("{ledger") && suffix.size() == kIdBytes) {
+      ids.push_back(std::stoul(std::string(suffix)));
+    }
+  }
+  if (ids.empty()) return absl::OkStatus();
+  const Call& call = calls_.at(ids[0]);
+  if (call.outcome != Outcome::kCommitted && call.outcome != Outcome::kUnknown) {
+    return MakeViolation("a call that failed is included\ncall {}", ids[0]);
+  }
+  if (ids != std::vector(call.written_ledgers.size(), ids[0])) {
+    return MakeViolation("a call is not whole\ncall {}", ids[0]);
+  }
+  for (const auto& [ledger, length] : call.seen_lengths) {
+    if (get_length(FormatKey(ledger, "")) == length) continue;
+    return MakeViolation("the order is not serial\ncall {} saw length {} of ledger {}, not {}",
+                         ids[0], length, ledger, get_length(FormatKey(ledger, "")));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<size_t> LedgerLoad::CheckLedger(const StoredValues& values, size_t index,
                                                std::map<size_t, size_t>& ledger_counts) const {
   const std::string ledger = FindValue(values, FormatKey(index, "")).value;

@@ -34,6 +34,10 @@ class LedgerLoad {
   // Checks that `values` has whole transactions only, all that returned before `start_time`, and
   // all that an included one has read, has overwritten, or was started after.
   absl::Status CheckCut(const StoredValues& values, Time start_time) const;
+  // `mutations` are those of one transaction of a serial order, and `get_length` returns the length
+  // of a key after it. If that is a call of this load, checks it against the call's results.
+  absl::Status CheckSerialStep(std::span<const Mutation> mutations,
+                               absl::FunctionRef<size_t(const std::string&)> get_length) const;
 
  private:
   struct Call {

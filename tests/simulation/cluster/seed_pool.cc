@@ -140,6 +140,11 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"script_shares_locks", PlantedBug::kScriptSharesLocks},
       {"inherited_decision_omits_writes", PlantedBug::kInheritedDecisionOmitsWrites},
       {"cut_ignores_deferred_writes", PlantedBug::kCutIgnoresDeferredWrites},
+      {"feed_omits_record", PlantedBug::kFeedOmitsRecord},
+      {"feed_reads_uncommitted", PlantedBug::kFeedReadsUncommitted},
+      {"feed_orders_by_time", PlantedBug::kFeedOrdersByTime},
+      {"feed_position_is_prefix", PlantedBug::kFeedPositionIsPrefix},
+      {"feed_unlocks_reads", PlantedBug::kFeedUnlocksReads},
   };
 }
 void PlantBug(PlantedBug bug) { planted_bug = bug; }

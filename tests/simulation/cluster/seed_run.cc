@@ -15,7 +15,8 @@ using std::chrono::seconds;
 
 // With one fault at a time, no call may fail later than this after it.
 constexpr Duration kMaxOutage = seconds(2);
-constexpr double kBackupProbability = 0.2;
+constexpr double kBackupProbability = 0.25;  // Of the runs without a feed check.
+constexpr double kFeedProbability = 0.2;
 constexpr double kLargeBucketProbability = 0.06;
 constexpr double kOldFormatProbability = 0.2;
 constexpr double kStaleReadProbability = 0.4;
@@ -153,16 +154,25 @@ absl::Status RunCluster(Simulation& simulation) {
 
   const bool has_outage_bound = profile <= FaultProfile::kSingle;
   // The other runs also inject faults while the cluster forms.
-  if (has_outage_bound || random.DrawBool(0.9)) {
+  const bool waits_for_start = has_outage_bound || random.DrawBool(0.9);
+  if (waits_for_start) {
     if (absl::Status status = WaitForCheck(cluster, CheckServing, kRecoveryTimeout); !status.ok()) {
       return absl::InternalError(fmt::format("no start-up: {}", status.ToString()));
     }
+  }
+  std::unique_ptr<BackgroundCheck> feed_check;
+  if (time_scale == 1 && random.DrawBool(kFeedProbability)) {
+    const bool may_start_on = waits_for_start && options.max_format_version == kMaxFormatVersion;
+    feed_check = StartFeedCheck(cluster, {.starts_on = may_start_on && random.DrawBool(0.7),
+                                          .may_lose_buckets = profile == FaultProfile::kDataLoss});
   }
   workload.Start();
   injector.Start();
   auto background_checks =
       StartBackgroundChecks(cluster, has_large_bucket, has_outage_bound, time_scale);
-  if (profile != FaultProfile::kDataLoss && time_scale == 1 &&
+  if (feed_check != nullptr) {  // It takes backups itself.
+    background_checks.push_back(std::move(feed_check));
+  } else if (profile != FaultProfile::kDataLoss && time_scale == 1 &&
       random.DrawBool(kBackupProbability)) {
     background_checks.push_back(StartBackupCheck(cluster, /*uses_default_hold=*/has_outage_bound));
   }
@@ -183,7 +193,10 @@ absl::Status RunCluster(Simulation& simulation) {
   if (profile == FaultProfile::kNone) check_options.max_lock_retention = Duration(0);
   workload.history().faults = injector.periods();
   absl::Status status = workload.FinishAndCheck(check_options, profile == FaultProfile::kDataLoss);
-  for (const auto& check : background_checks) status.Update(check->status());
+  for (const auto& check : background_checks) {
+    if (status.ok()) check->Finish();
+    status.Update(check->status());
+  }
   if (!status.ok() || !workload.has_lost_buckets()) return status;
 
   // On new keys, every promise holds again after a forced recovery.
