@@ -193,6 +193,7 @@ void AddFeedReadCommand(CLI::App& feed, int& exit_code) {
 void AddFeedCommands(CLI::App& app, int& exit_code) {
   CLI::App& feed = *app.add_subcommand("feed", "Archive, read and undo committed transactions");
   feed.require_subcommand(1);
+  AddFeedSwitchCommands(feed, exit_code);
   AddFeedArchiveCommand(feed, exit_code);
   AddFeedReadCommand(feed, exit_code);
   CLI::App& info = *feed.add_subcommand("info", "Show the times that an archive covers");
