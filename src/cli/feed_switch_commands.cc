@@ -50,7 +50,8 @@ void AddFeedSwitchCommands(CLI::App& feed, int& exit_code) {
         ->capture_default_str();
     return flags;
   };
-  CLI::App& on = *feed.add_subcommand("on", "Start recording transactions, or change the retention");
+  CLI::App& on =
+      *feed.add_subcommand("on", "Start recording transactions, or change the retention");
   FeedSwitchFlags& flags = add_command(on);
   flags.retention_mib = kDefaultFeedRetentionBytes >> 20U;
   on.add_option("--retention-mib", flags.retention_mib,

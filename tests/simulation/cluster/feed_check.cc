@@ -7,7 +7,6 @@
 #include "store/token_time.h"
 #include "tests/simulation/cluster/background_check.h"
 #include "tests/simulation/cluster/backup_run.h"
-#include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/cluster/feed_consumer.h"
 
 namespace pairkv {
@@ -76,9 +75,10 @@ class FeedCheck final : public BackgroundCheck {
   FeedCheck(SimCluster& cluster, FeedCheckOptions options)
       : BackgroundCheck(cluster),
         options_(options),
-        consumer_(cluster, {.poll_interval = random_.DrawDuration(milliseconds(5), milliseconds(150)),
-                            .max_reply_bytes = random_.DrawElement<uint32_t>({3000, 4 << 20}),
-                            .max_buffered_bytes = random_.DrawElement<size_t>({2000, 64 << 20})}) {
+        consumer_(cluster,
+                  {.poll_interval = random_.DrawDuration(milliseconds(5), milliseconds(150)),
+                   .max_reply_bytes = random_.DrawElement<uint32_t>({3000, 4 << 20}),
+                   .max_buffered_bytes = random_.DrawElement<size_t>({2000, 64 << 20})}) {
     if (options_.starts_on) {
       if (const absl::Status status = SwitchFeed(cluster); !status.ok()) {
         ReportViolation(fmt::format("feed: {}", status.ToString()));
@@ -140,12 +140,9 @@ class FeedCheck final : public BackgroundCheck {
   }
 
   absl::Status CheckFeed() {
-    // The cluster has converged, so the feed can be turned on if its format allows it.
-    if (GetFormatVersion(*cluster_.nodes()[0]) < kVersion5FormatVersion &&
-        !options_.starts_on) {
-      return absl::OkStatus();
-    }
-    if (!options_.starts_on) PAIRKV_TRY(SwitchFeed(cluster_));
+    if (cluster_.options().max_format_version < kVersion5FormatVersion) return absl::OkStatus();
+    // A forced recovery of every bucket loses the setting.
+    if (!options_.starts_on || options_.may_lose_buckets) PAIRKV_TRY(SwitchFeed(cluster_));
     PAIRKV_TRY_VALUE(last, BackupRun(cluster_, storage_).WaitForResult());
     PAIRKV_TRY_VALUE(last_state, ReadBackupState(storage_, last.manifest.number));
     PAIRKV_TRY(WaitForReader());
@@ -153,7 +150,8 @@ class FeedCheck final : public BackgroundCheck {
       if (consumer_.CountGaps() != 1) return absl::InternalError("a gap has no cause");
       ReplayedState empty{std::vector<uint64_t>(last_state.cut.size()),
                           std::vector<KeyTable>(last_state.cut.size())};
-      for (const FeedPart& part : consumer_.events()[0].parts) empty.cut[part.bucket] = part.version;
+      for (const FeedPart& part : consumer_.events()[0].parts)
+        empty.cut[part.bucket] = part.version;
       PAIRKV_TRY(CheckReplay(std::move(empty), last_state));
     }
     for (BackupNumber number = 1; number <= last.manifest.number; ++number) {
@@ -173,12 +171,14 @@ class FeedCheck final : public BackgroundCheck {
     };
     const Time deadline = cluster_.simulation().now() + cluster_.ScaleTimeout(kFeedCatchUpTimeout);
     consumer_.SavePosition();
+    consumer_.options().max_reply_bytes = FeedReaderOptions().max_reply_bytes;  // For megabytes.
     consumer_.Restart();
     const FeedTimestamp start_watermark = consumer_.watermark();
     while (cluster_.simulation().now() < deadline) {
       cluster_.RunFor(milliseconds(500));
       consumer_.SavePosition();
-      if (consumer_.watermark() > start_watermark && std::ranges::all_of(cluster_.nodes(), is_drained)) {
+      if (consumer_.watermark() > start_watermark &&
+          std::ranges::all_of(cluster_.nodes(), is_drained)) {
         return absl::OkStatus();
       }
     }

@@ -19,6 +19,7 @@ class FeedConsumer final : private FeedReader::Handler {
       : cluster_(cluster), process_(cluster.network(), "feed"), options_(std::move(options)) {}
 
   SimProcess& process() { return process_; }
+  FeedReaderOptions& options() { return options_; }  // For the next Restart.
   FeedReader& reader() { return *reader_; }
   const std::vector<FeedEvent>& events() const { return events_; }
   FeedTimestamp watermark() const { return watermark_; }

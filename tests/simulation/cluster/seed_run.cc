@@ -173,7 +173,7 @@ absl::Status RunCluster(Simulation& simulation) {
   if (feed_check != nullptr) {  // It takes backups itself.
     background_checks.push_back(std::move(feed_check));
   } else if (profile != FaultProfile::kDataLoss && time_scale == 1 &&
-      random.DrawBool(kBackupProbability)) {
+             random.DrawBool(kBackupProbability)) {
     background_checks.push_back(StartBackupCheck(cluster, /*uses_default_hold=*/has_outage_bound));
   }
   const Duration duration =
