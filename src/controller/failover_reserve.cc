@@ -128,4 +128,20 @@ std::map<NodeId, GrowthLimits> ComputeGrowthLimits(const ClusterMap& map,
   return ReservePlanner(map, memory).ComputeLimits();
 }
 
+void LimitToShares(const PairGraph& graph, const ClusterView& view, size_t bucket_count,
+                   const CapacityWeights& weights, std::map<NodeId, GrowthLimits>& limits) {
+  if (weights.weights.empty()) return;
+  double total_weight = 0;
+  for (const NodeId node : view.node_ids) {
+    if (!view.nodes[node].is_removed) total_weight += weights.GetWeight(node);
+  }
+  for (const NodeId node : view.node_ids) {
+    // A node with more than its normal share is using the reserve for what it was kept for.
+    const double share = std::max(2 * weights.GetWeight(node) / total_weight,
+                                  graph.GetVertex(node).copy_count / static_cast<double>(bucket_count));
+    size_t& limit_bytes = limits[node].node_bytes;
+    limit_bytes = std::min(limit_bytes, static_cast<size_t>(kMaxFillRatio * weights.max_data_bytes * share));
+  }
+}
+
 }  // namespace pairkv

@@ -92,13 +92,15 @@ void Leader::RunBatch() {
 void Leader::UpdateState() {
   membership_.UpdateState();
   RunCommands();
-  if (membership_.halt_reason().empty()) {
-    planner_.Plan(membership_.BuildView(state_), runtime_.GetTime());
-  }
+  if (!membership_.halt_reason().empty()) return;
+  const ClusterView view = membership_.BuildView(state_);
+  planner_.Plan(view, runtime_.GetTime());
   if (runtime_.GetTime() >= next_limit_time_) {
     next_limit_time_ = runtime_.GetTime() + kBatchInterval * (1 + state_.map().bucket_count() /
                                                                       kBucketsPerLimitInterval);
-    membership_.SetGrowthLimits(ComputeGrowthLimits(state_.map(), planner_.memory()));
+    std::map<NodeId, GrowthLimits> limits = ComputeGrowthLimits(state_.map(), planner_.memory());
+    LimitToShares(planner_.graph(), view, state_.map().bucket_count(), planner_.weights(), limits);
+    membership_.SetGrowthLimits(std::move(limits));
   }
 }
 

@@ -30,6 +30,7 @@ auto ListNodesWithCopy(const Route& route) {
 bool MemoryLedger::AddReport(NodeId sender, const control::MemoryReport& report) {
   const Account old_account = GetAccount(sender);
   accounts_[sender].capacity_bytes = ClampBytes(report.capacity_bytes(), kUnlimitedMemoryBytes);
+  has_capacity_changed_ |= accounts_[sender].capacity_bytes != old_account.capacity_bytes;
   for (const control::MemoryReport::Copy& copy : report.copies()) {
     if (copy.bucket() >= bucket_bytes_.size()) continue;
     const Route& route = map_.GetRoute(copy.bucket());

@@ -2,6 +2,7 @@
 #ifndef PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
 #define PAIRKV_CONTROLLER_MEMORY_LEDGER_H_
 
+#include <utility>
 #include <vector>
 
 #include "agent/control.pb.h"
@@ -26,6 +27,8 @@ class MemoryLedger {
 
   int64_t GetBucketBytes(BucketId bucket) const { return bucket_bytes_[bucket]; }
   int64_t GetCapacityBytes(NodeId node) const { return ReadAccount(node).capacity_bytes; }
+  // Returns true if the capacity of a node has changed since the previous call.
+  bool TakeCapacityChange() { return std::exchange(has_capacity_changed_, false); }
   int64_t GetAssignedBytes(NodeId node) const { return ReadAccount(node).assigned_bytes; }
   // Returns true if the bucket of `route` exceeds the room that an even failover leaves on a node.
   bool IsLarge(const Route& route) const;
@@ -52,6 +55,7 @@ class MemoryLedger {
   const ClusterMap& map_;
   std::vector<int64_t> bucket_bytes_;
   std::vector<Account> accounts_;  // By node ID.
+  bool has_capacity_changed_ = false;
 };
 
 }  // namespace pairkv

@@ -1,5 +1,6 @@
 #include "controller/pair_graph.h"
 
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -23,13 +24,33 @@ void PairGraph::AddNodes(size_t node_limit) {
   if (node_limit > vertices_.size()) vertices_.resize(node_limit);
 }
 
+void PairGraph::SetHost(NodeId node, uint64_t host) {
+  Vertex& vertex = vertices_[node];
+  if (vertex.host == host) return;
+  for (const auto& [partner, buckets] : vertex.partners) {
+    const uint64_t partner_host = vertices_[partner].host;
+    for (const auto& [own_host, count] : {std::pair(vertex.host, -1), std::pair(host, 1)}) {
+      CountHostPair(own_host, partner_host, count);
+      CountHostPair(partner_host, own_host, count);
+    }
+  }
+  vertex.host = host;
+}
+
+void PairGraph::CountHostPair(uint64_t host, uint64_t partner_host, int count) {
+  auto& counts = host_pair_counts_[host];
+  if ((counts[partner_host] += count) == 0) counts.erase(partner_host);
+}
+
 void PairGraph::AddRoute(const Route& route) {
   if (route.epoch == 0) return;
   ++vertices_[route.primary.node].primary_count;
   for (const auto& [node, partner] : ListDirections(route)) {
     ++copy_count_;
     if (++vertices_[node].copy_count == 1) ++holder_count_;
-    vertices_[node].partners[partner].insert(route.bucket);
+    BucketSet& buckets = vertices_[node].partners[partner];
+    if (buckets.empty()) CountHostPair(vertices_[node].host, vertices_[partner].host, 1);
+    buckets.insert(route.bucket);
   }
 }
 
@@ -42,8 +63,26 @@ void PairGraph::RemoveRoute(const Route& route) {
     if (--vertex.copy_count == 0) --holder_count_;
     const auto iterator = vertex.partners.find(partner);
     iterator->second.erase(route.bucket);
-    if (iterator->second.empty()) vertex.partners.erase(iterator);
+    if (!iterator->second.empty()) continue;
+    vertex.partners.erase(iterator);
+    CountHostPair(vertex.host, vertices_[partner].host, -1);
   }
+}
+
+size_t PairGraph::GetHostDegree(NodeId node) const {
+  const auto counts = host_pair_counts_.find(vertices_[node].host);
+  return counts == host_pair_counts_.end() ? 0 : counts->second.size();
+}
+
+bool PairGraph::AreHostsPartners(NodeId first, NodeId second) const {
+  const auto counts = host_pair_counts_.find(vertices_[first].host);
+  return counts != host_pair_counts_.end() && counts->second.contains(vertices_[second].host);
+}
+
+bool PairGraph::HasPartnerOnHost(NodeId node, NodeId other) const {
+  return std::ranges::any_of(vertices_[node].partners, [&](const auto& entry) {
+    return vertices_[entry.first].host == vertices_[other].host;
+  });
 }
 
 size_t PairGraph::GetSharedCount(NodeId first, NodeId second) const {

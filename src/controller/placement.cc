@@ -1,6 +1,7 @@
 #include "controller/placement.h"
 
 #include <algorithm>
+#include <limits>
 #include <tuple>
 
 namespace pairkv {
@@ -11,18 +12,30 @@ constexpr size_t kMaxZoneLoadFactor = 2;
 
 std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView& view,
                                        NodeId source, NodeFilter filter) {
-  BestNode<std::tuple<size_t, uint32_t, uint64_t>> best;
+  BestNode<std::tuple<size_t, size_t, double, uint64_t>> best;
   for (const NodeId node : view.node_ids) {
     if (!view.CanPair(source, node) || !filter(node) || graph.GetSharedCount(source, node) > 0) {
       continue;
     }
     best.Offer(node,
-               {graph.GetDegree(node), graph.GetVertex(node).copy_count, HashNodes(source, node)});
+               {RankPartnerHost(graph, source, node), graph.GetDegree(node), graph.GetLoad(node, 1), HashNodes(source, node)});
   }
   return best.node();
 }
 
 }  // namespace
+
+size_t RankPartnerHost(const PairGraph& graph, NodeId source, NodeId target) {
+  constexpr size_t kMaxHostDegree = kDefaultPartnerCount + kPartnerSlack;
+  if (graph.AreHostsPartners(source, target)) {
+    const bool is_duplicate =
+        graph.HasPartnerOnHost(source, target) || graph.HasPartnerOnHost(target, source);
+    return is_duplicate ? kMaxHostDegree + 1 : 0;
+  }
+  const size_t degree = graph.GetHostDegree(target);
+  const bool has_room = degree < kMaxHostDegree && graph.GetHostDegree(source) < kDefaultPartnerCount;
+  return (has_room ? 1 : kMaxHostDegree + 2) + degree;
+}
 
 uint64_t HashNodes(NodeId first, NodeId second) {
   constexpr uint64_t kMultiplier = 0x9E3779B97F4A7C15;
@@ -41,11 +54,11 @@ bool IsPreferredZone(const PairGraph& graph, const ClusterView& view, NodeId sou
 
 std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
                                     NodeFilter filter) {
-  BestNode<std::tuple<uint32_t, size_t, uint64_t>> best;
+  BestNode<std::tuple<double, size_t, uint64_t>> best;
   for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {
     if (!view.CanPair(source, partner) || !filter(partner)) continue;
     best.Offer(partner,
-               {graph.GetVertex(partner).copy_count, buckets.size(), HashNodes(source, partner)});
+               {graph.GetLoad(partner, 1), buckets.size(), HashNodes(source, partner)});
   }
   return best.node();
 }
@@ -57,9 +70,9 @@ std::optional<NodeId> ChooseLeastBusyPartner(const PairGraph& graph, const Clust
     // Being a source weighs more than one incoming copy and less than two. A slow node
     // needs about four times as long for each.
     const uint32_t cost = 2 * (loads[node].incoming_count + 1) + (loads[node].is_source ? 3 : 0);
-    return view.nodes[node].is_slow ? 4 * cost : cost;
+    return (view.nodes[node].is_slow ? 4 * cost : cost) / graph.GetVertex(node).weight;
   };
-  uint32_t min_cost = UINT32_MAX;
+  double min_cost = std::numeric_limits<double>::max();
   for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {
     if (view.CanPair(source, partner) && filter(partner)) {
       min_cost = std::min(min_cost, get_cost(partner));
@@ -87,10 +100,10 @@ std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& grap
   const auto is_eligible = [&](NodeId node) {
     return view.nodes[node].is_usable && !view.nodes[node].is_draining;
   };
-  BestNode<std::pair<uint32_t, uint32_t>> best;
+  BestNode<std::pair<double, double>> best;
   for (const NodeId node : view.node_ids) {
     const PairGraph::Vertex& vertex = graph.GetVertex(node);
-    if (is_eligible(node)) best.Offer(node, {vertex.primary_count, vertex.copy_count});
+    if (is_eligible(node)) best.Offer(node, {(vertex.primary_count + 1) / vertex.weight, graph.GetLoad(node)});
   }
   if (!best.node()) return std::nullopt;
   const NodeId primary = *best.node();

@@ -38,6 +38,12 @@ struct TransferLoad {
 
 // Few partners fill the replication batches. See journal/partner-count.md.
 inline constexpr uint32_t kDefaultPartnerCount = 8;
+// By how much a node or host may exceed its partner count so that an added one finds partners.
+inline constexpr uint32_t kPartnerSlack = 2;
+
+// Returns a lower value for the better new partner `target` of `source`. A host with several nodes
+// should have as few partner hosts as one with a single node, and each node a partner on each.
+size_t RankPartnerHost(const PairGraph& graph, NodeId source, NodeId target);
 
 // Returns a pseudo-random number that breaks ties without favoring low node IDs.
 uint64_t HashNodes(NodeId first, NodeId second);
@@ -46,7 +52,7 @@ uint64_t HashNodes(NodeId first, NodeId second);
 // that of `target` is so small that it cannot carry a copy of every bucket.
 bool IsPreferredZone(const PairGraph& graph, const ClusterView& view, NodeId source, NodeId target);
 
-// Returns the partner of `source` with the fewest copies among those that pass `filter`.
+// Returns the partner of `source` with the least load among those that pass `filter`.
 std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& view, NodeId source,
                                     NodeFilter filter);
 

@@ -63,11 +63,26 @@ void Planner::AddMemoryReport(NodeId sender, const control::MemoryReport& report
   if (memory_.AddReport(sender, report)) is_balanced_ = false;
 }
 
+bool Planner::UpdateWeights(const ClusterView& view, Time now) {
+  if (memory_.TakeCapacityChange() || needs_full_scan_) {
+    if (weights_ == next_weights_) weight_change_time_ = now + options_.tuning.capacity_report_delay;
+    next_weights_ = ComputeCapacityWeights(view, memory_);
+  }
+  if (weights_ == next_weights_) return true;
+  is_balanced_ = false;
+  if (now < weight_change_time_) return false;
+  weights_ = next_weights_;
+  for (const NodeId node : view.node_ids) graph_.SetWeight(node, weights_.GetWeight(node));
+  return true;
+}
+
 void Planner::Plan(const ClusterView& view, Time now) {
   graph_.AddNodes(view.nodes.size());
   last_copy_times_.resize(view.nodes.size());
+  const bool has_weights = UpdateWeights(view, now);
   if (std::exchange(needs_full_scan_, false)) {
     is_balanced_ = false;
+    for (const NodeId node : view.node_ids) graph_.SetHost(node, view.nodes[node].host_hash);
     for (const Route& route : state_.map().routes()) {
       if (route.has_base()) returns_.AddBucket(route, now);
       if (!view.IsServing(route) || HasMove(route) || route.has_log_only_holder() ||
@@ -85,7 +100,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
   const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
                                 (2 * arrived_count > options_.initial_node_count &&
                                  now - last_arrival_time_ >= options_.tuning.start_up_timeout);
-  const Pass pass{view, now, has_enough_nodes || state_.map().GetRoute(0).epoch > 0,
+  const Pass pass{view, now, (has_enough_nodes && has_weights) || state_.map().GetRoute(0).epoch > 0,
                   options_.partner_count != 0 ? options_.partner_count : kDefaultPartnerCount};
   MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;
@@ -102,7 +117,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
     counters_.Increment("controller_hot_bucket_moves");
   }
   // The rebalancer would fill a returning node with images of other buckets.
-  if (!is_balanced_ && pass.can_place && have_returns_started) Rebalance(pass);
+  if (!is_balanced_ && pass.can_place && have_returns_started && has_weights) Rebalance(pass);
 }
 
 void Planner::MeasureTransferLoads(const ClusterView& view) {

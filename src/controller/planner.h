@@ -8,6 +8,7 @@
 
 #include "absl/status/status.h"
 #include "common/counters.h"
+#include "controller/capacity_weights.h"
 #include "controller/cluster_state.h"
 #include "controller/hot_bucket_placer.h"
 #include "controller/memory_ledger.h"
@@ -42,6 +43,7 @@ class Planner {
 
   const PairGraph& graph() const { return graph_; }
   const MemoryLedger& memory() const { return memory_; }
+  const CapacityWeights& weights() const { return weights_; }
   bool is_balanced() const { return is_balanced_; }
 
  private:
@@ -63,6 +65,8 @@ class Planner {
     uint32_t partner_count = 0;
   };
 
+  // Returns false while new weights wait for further reports.
+  bool UpdateWeights(const ClusterView& view, Time now);
   void MeasureTransferLoads(const ClusterView& view);
   // Returns true if the bucket needs no more attention.
   bool ReconcileBucket(const Pass& pass, BucketId bucket, Progress& progress);
@@ -90,6 +94,9 @@ class Planner {
   Counters& counters_;
   PairGraph graph_;
   MemoryLedger memory_{state_.map()};
+  CapacityWeights weights_;       // Those in `graph_`.
+  CapacityWeights next_weights_;  // They replace `weights_` at `weight_change_time_`.
+  Time weight_change_time_{};
   HotBucketPlacer hot_buckets_;
   ReturnPlanner returns_{options_.tuning.base_retention};
   absl::btree_map<BucketId, Progress> unsettled_;

@@ -14,8 +14,6 @@ constexpr uint32_t kMinSlotCount = 2;
 constexpr uint32_t kMaxSlotCount = 256;
 // Differences below 1/64 of the mean are tolerated.
 constexpr uint32_t kToleranceDivisor = 64;
-// By how much a node may exceed partner_count so that an added node finds partners.
-constexpr uint32_t kPartnerSlack = 2;
 // Finding a new partner examines every node, and a long pass would delay failure detection.
 constexpr uint32_t kMaxNewPairsPerPass = 256;
 // A node refuses growth at 90% of its capacity. Only a drain goes beyond the first of these ratios,
@@ -34,22 +32,25 @@ Rebalancer::Rebalancer(const ClusterMap& map, const PairGraph& graph, const Memo
       is_pinned_(is_pinned),
       used_slots_(view.nodes.size()) {
   size_t usable_count = 0;
+  double total_weight = 0;
   for (const NodeId node : view.node_ids) {
     const NodeView& info = view.nodes[node];
     if (!info.is_usable || info.is_draining) continue;
     ++usable_count;
+    total_weight += graph.GetVertex(node).weight;
     if (info.is_stable && !info.is_slow && !info.is_demoted) receivers_.push_back(node);
-    max_copy_count_ = std::max(max_copy_count_, GetCopyCount(node));
+    max_remaining_load_ = std::max(max_remaining_load_, graph.GetLoad(node, -1));
     max_primary_count_ = std::max(max_primary_count_, graph.GetVertex(node).primary_count);
   }
   std::stable_sort(receivers_.begin(), receivers_.end(), [this](NodeId first, NodeId second) {
-    return GetCopyCount(first) < GetCopyCount(second);
+    return GetLoad(first) < GetLoad(second);
   });
-  mean_copy_count_ =
-      static_cast<uint32_t>(2 * map.bucket_count() / std::max<size_t>(usable_count, 1));
-  slot_count_ = GetSlotCount(mean_copy_count_);
-  copy_threshold_ = 2 + mean_copy_count_ / kToleranceDivisor;
-  primary_threshold_ = 2 + mean_copy_count_ / 2 / kToleranceDivisor;
+  const size_t copy_count = 2 * map.bucket_count();
+  const size_t mean_copy_count = copy_count / std::max<size_t>(usable_count, 1);
+  mean_load_ = static_cast<uint32_t>(static_cast<double>(copy_count) / std::max(total_weight, 1.0));
+  slot_count_ = GetSlotCount(mean_copy_count);
+  load_tolerance_ = mean_load_ / kToleranceDivisor;
+  primary_threshold_ = static_cast<uint32_t>(2 + mean_copy_count / 2 / kToleranceDivisor);
 }
 
 uint32_t Rebalancer::GetSlotCount(size_t mean_copy_count) {
@@ -218,7 +219,7 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
   if (!smallest.node()) return std::nullopt;
   NodeId source = node;
   NodeId donor = *smallest.node();
-  if (GetCopyCount(source) > GetCopyCount(donor)) std::swap(source, donor);
+  if (GetLoad(source) > GetLoad(donor)) std::swap(source, donor);
   const std::optional<BucketId> bucket = FindIdleBucket(source, donor);
   if (!bucket || !HasSlot(source)) return std::nullopt;
   const size_t shared_count = graph_.GetSharedCount(source, donor);
@@ -235,11 +236,11 @@ std::optional<Move> Rebalancer::FindPruneMove(NodeId node) const {
 }
 
 std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
-  if (!HasSlot(receiver) || GetCopyCount(receiver) + copy_threshold_ > max_copy_count_) {
+  if (!HasSlot(receiver) || !NeedsCopy(receiver, max_remaining_load_)) {
     return std::nullopt;
   }
   // A nearly balanced node avoids new pairs: its missing partner may be about to return.
-  const bool is_underloaded = 4 * GetCopyCount(receiver) <= 3 * mean_copy_count_;
+  const bool is_underloaded = 4 * GetLoad(receiver) <= 3 * mean_load_;
   if (is_underloaded) {
     if (const std::optional<Move> move = FindNewPairMove(receiver)) return move;
   }
@@ -258,14 +259,14 @@ std::optional<Move> Rebalancer::FindCopyMove(NodeId receiver) const {
 // Tries the nodes with the fewest partners first. For a node that returns, those are the ones
 // that lost it as a partner, so the pair graph regains its earlier shape.
 std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
-  if (graph_.GetDegree(receiver) >= partner_count_ || GetCopyCount(receiver) > mean_copy_count_) {
+  if (graph_.GetDegree(receiver) >= partner_count_ || GetLoad(receiver) > mean_load_) {
     return std::nullopt;
   }
-  std::vector<std::tuple<size_t, uint64_t, NodeId>> candidates;
+  std::vector<std::tuple<size_t, size_t, uint64_t, NodeId>> candidates;
   for (const NodeId node : receivers_) {
     const size_t degree = graph_.GetDegree(node);
     if (degree > 0 && degree < partner_count_ + kPartnerSlack && HasSlot(node)) {
-      candidates.emplace_back(degree, HashNodes(receiver, node), node);
+      candidates.emplace_back(RankPartnerHost(graph_, receiver, node), degree, HashNodes(receiver, node), node);
     }
   }
   std::priority_queue queue(std::greater<>{}, std::move(candidates));
@@ -280,11 +281,11 @@ std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
 // Takes a bucket that `source` shares with its most loaded partner.
 std::optional<Move> Rebalancer::FindCopyMoveFrom(NodeId source, NodeId receiver) const {
   if (!CanReceive(source) || !view_.CanPair(source, receiver)) return std::nullopt;
-  BestNode<std::pair<int64_t, int64_t>> donor;
+  BestNode<std::pair<double, int64_t>> donor;
   for (const auto& [partner, buckets] : graph_.GetVertex(source).partners) {
-    if (GetCopyCount(partner) >= GetCopyCount(receiver) + copy_threshold_ &&
+    if (NeedsCopy(receiver, graph_.GetLoad(partner, -1)) &&
         view_.KeepsSeparation(source, partner, receiver) && FindIdleBucket(source, partner)) {
-      donor.Offer(partner, {-int64_t{GetCopyCount(partner)}, -std::ssize(buckets)});
+      donor.Offer(partner, {-GetLoad(partner), -std::ssize(buckets)});
     }
   }
   if (!donor.node()) return std::nullopt;

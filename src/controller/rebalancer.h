@@ -60,7 +60,11 @@ class Rebalancer {
   bool HasRoom(NodeId node, BucketId bucket, double fill_ratio) const {
     return memory_.HasRoom(node, map_.GetRoute(bucket), fill_ratio);
   }
-  uint32_t GetCopyCount(NodeId node) const { return graph_.GetVertex(node).copy_count; }
+  double GetLoad(NodeId node) const { return graph_.GetLoad(node); }
+  // Returns true if `receiver` should take a copy from a node that then has `remaining_load`.
+  bool NeedsCopy(NodeId receiver, double remaining_load) const {
+    return graph_.GetLoad(receiver, 1) + load_tolerance_ <= remaining_load;
+  }
 
   const ClusterMap& map_;
   const PairGraph& graph_;
@@ -74,12 +78,11 @@ class Rebalancer {
   bool allows_any_new_pair_ = false;  // The pass began with no slot in use and no node down.
   uint32_t new_pair_count_ = 0;
   uint32_t slot_count_ = 0;
-  uint32_t mean_copy_count_ = 0;
-  uint32_t max_copy_count_ = 0;
+  uint32_t mean_load_ = 0;
+  double max_remaining_load_ = 0;  // Of any node that gives up one copy.
   uint32_t max_primary_count_ = 0;
-  // The smallest differences between two nodes that justify a move.
-  uint32_t copy_threshold_ = 0;
-  uint32_t primary_threshold_ = 0;
+  uint32_t load_tolerance_ = 0;
+  uint32_t primary_threshold_ = 0;  // The smallest difference that justifies a role swap.
 };
 
 }  // namespace pairkv

@@ -10,8 +10,6 @@ namespace {
 
 // A fifth of the limit is for the MemoryPool and for the allocator's free blocks.
 constexpr size_t kOverheadDivisor = 5;
-// Buckets differ in size, so a failover cannot fill every node to its capacity.
-constexpr double kMaxFillRatio = 0.9;
 
 // Returns the share of a node whose host has `own_count` nodes. The largest other host has
 // `max_other_count`, and all of them together `other_count`.

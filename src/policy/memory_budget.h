@@ -36,6 +36,9 @@ inline size_t GetMaxResultBytes(const MemoryPool& pool) {
 // Returns the time between two measurements of a process with a limit of `limit_bytes`.
 Duration ComputeMeasurementInterval(size_t limit_bytes);
 
+// Buckets differ in size, so a failover cannot fill every node to its capacity.
+inline constexpr double kMaxFillRatio = 0.9;
+
 // Which writes may make the data larger. Each level refuses more than the one before it.
 enum class GrowthLevel : uint8_t { kAll, kOnlyTokens, kNone };
 

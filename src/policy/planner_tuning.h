@@ -14,6 +14,9 @@ struct PlannerTuning {
   Duration start_up_timeout = std::chrono::seconds(10);
   // A failover blocks new planned moves for at most this long.
   Duration failover_priority_duration = std::chrono::seconds(2);
+  // Nodes on one machine divide its memory once they know of each other. So the shares of the nodes
+  // follow their capacities only after this long.
+  Duration capacity_report_delay = std::chrono::milliseconds(500);
   // After this long, the entries that a base lacks are rarely much smaller than an image.
   Duration base_retention = std::chrono::minutes(5);
 

@@ -49,7 +49,7 @@ class PlacementTest : public testing::TestWithParam<Shape> {
   }
 
   void RunPass() {
-    planner_.Plan(view_, {});
+    planner_.Plan(view_, now_);
     MapDelta delta;
     ASSERT_TRUE(DecodeMapDelta(state_.TakeDelta(), delta));
     for (const Route& route : delta.routes) {
@@ -113,6 +113,7 @@ class PlacementTest : public testing::TestWithParam<Shape> {
   const CopyInventory empty_inventory_;
   ClusterView view_;
   std::string summary_;
+  Time now_{};
 };
 
 TEST_P(PlacementTest, InitialPlacementIsBalanced) { ExpectBalanced(); }
@@ -206,6 +207,88 @@ TEST_P(OverlappingFaultTest, CopiesSpreadOverSourcesAndTargets) {
   EXPECT_LE(sent.max, 3 * (copies_per_pair + 1));
 }
 
+class HostPlacementTest : public PlacementTest {
+ protected:
+  void ExpectPartnerHosts(size_t max_count) {
+    Spread spread;
+    size_t sum = 0;
+    for (const NodeId node : view_.node_ids) {
+      std::set<uint64_t> hosts;
+      for (const NodeId other : view_.node_ids) {
+        if (view_.nodes[other].host_hash != view_.nodes[node].host_hash) continue;
+        for (const auto& entry : planner_.graph().GetVertex(other).partners) {
+          hosts.insert(view_.nodes[entry.first].host_hash);
+        }
+      }
+      spread.Add(hosts.size());
+      sum += hosts.size();
+    }
+    const double mean = 1.0 * sum / view_.node_ids.size();
+    RecordProperty("hosts", fmt::format("{}-{}, mean {:.1f}", spread.min, spread.max, mean));
+    EXPECT_GE(spread.min, 4);
+    EXPECT_LE(spread.max, max_count);
+    ExpectBalanced();
+  }
+};
+
+TEST_P(HostPlacementTest, HostHasFewPartnerHosts) { ExpectPartnerHosts(10); }
+
+TEST_P(HostPlacementTest, RepeatedFaultsOfHostsAndNodesKeepFewPartnerHosts) {
+  std::mt19937 random(1);
+  for (int fault = 0; fault < 30; ++fault) {
+    const uint32_t count = fault % 2 == 0 ? shape_.nodes_per_host : 1;
+    const auto first_node = static_cast<NodeId>(random() % shape_.node_count / count * count);
+    for (const bool is_usable : {false, true}) {
+      for (NodeId node = first_node; node < first_node + count; ++node) SetUsable(node, is_usable);
+      Settle();
+    }
+  }
+  ExpectPartnerHosts(12);
+}
+
+TEST_P(HostPlacementTest, DoublingClusterKeepsFewPartnerHosts) {
+  for (NodeId node = 0; node < shape_.node_count; ++node) SetUsable(shape_.node_count + node, true);
+  Settle();
+  ExpectPartnerHosts(12);
+}
+
+class CapacityPlacementTest : public PlacementTest {
+ protected:
+  // Returns the copy count of each node once they have `capacities`.
+  std::vector<uint32_t> PlaceByCapacity(const std::vector<uint64_t>& capacities) {
+    for (const NodeId node : view_.node_ids) {
+      control::MemoryReport report;
+      report.set_capacity_bytes(capacities[node]);
+      planner_.AddMemoryReport(node, report);
+    }
+    RunPass();
+    now_ += PlannerTuning().capacity_report_delay;
+    Settle();
+    std::vector<uint32_t> counts;
+    for (const NodeId node : view_.node_ids) {
+      counts.push_back(planner_.graph().GetVertex(node).copy_count);
+    }
+    return counts;
+  }
+};
+
+TEST_P(CapacityPlacementTest, SmallNodeGetsItsShareAlsoInAFailover) {
+  const std::vector<uint32_t> counts = PlaceByCapacity({500, 2000, 2000, 2000, 2000, 2000});
+  // The weights may give up 4% of the data, and the rebalancer tolerates a few copies.
+  EXPECT_NEAR(counts[0], 2048.0 * 500 / 10'500, 8);
+  EXPECT_EQ(planner_.weights().max_data_bytes, 8500 / 2);
+  SetUsable(1, false);
+  RunPass();
+  EXPECT_NEAR(planner_.graph().GetVertex(0).copy_count, 2048.0 * 500 / 8500, 10);
+}
+
+TEST_P(CapacityPlacementTest, SharesStayEqualIfOthersWouldHoldNoMoreAfterAFailure) {
+  const std::vector<uint32_t> counts = PlaceByCapacity({1000, 1000, 1000, 1000, 1000, 1000});
+  EXPECT_EQ(PlaceByCapacity({1000, 1000, 1000, 1000, 1000, 9000}), counts);
+  EXPECT_EQ(PlaceByCapacity({1000, 1020, 990, 1000, 1030, 1000}), counts);
+  EXPECT_EQ(PlaceByCapacity({1000, 1000, 1000, 1000, 1000, kUnlimitedMemoryBytes}), counts);
+}
+
 std::string FormatShape(const testing::TestParamInfo<Shape>& info) {
   return fmt::format("Nodes{}Buckets{}Partners{}", info.param.node_count, info.param.bucket_count,
                      info.param.partner_count);
@@ -216,6 +299,11 @@ INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
                                          Shape{12, 1024, 3, 4}, Shape{32, 16'384},
                                          Shape{200, 16'384, 10}, Shape{200, 16'384, 1, 64},
                                          Shape{1000, 16'384}, Shape{1000, 16'384, 1, 64}),
+                         FormatShape);
+INSTANTIATE_TEST_SUITE_P(Shapes, HostPlacementTest,
+                         testing::Values(Shape{200, 16'384, 4, 8}, Shape{400, 16'384, 8, 8}),
+                         FormatShape);
+INSTANTIATE_TEST_SUITE_P(Shapes, CapacityPlacementTest, testing::Values(Shape{6, 1024, 1, 8}),
                          FormatShape);
 INSTANTIATE_TEST_SUITE_P(Shapes, OverlappingFaultTest,
                          testing::Values(Shape{200, 16'384}, Shape{200, 16'384, 1, 64}),
