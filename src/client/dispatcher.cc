@@ -29,7 +29,7 @@ Dispatcher::Dispatcher(Runtime& runtime, const ClientCoreOptions& options, Obser
             observer_.OnMapChanged();
           },
           [this] { observer_.OnDisconnected(); }),
-      monitor_(runtime, tuning_, links_, routes_,
+      monitor_(runtime, tuning_, map_, links_, routes_,
                [this](BucketRequest& request) {
                  CompleteRequest(request, {.code = ReplyCode::kUnavailable});
                }),

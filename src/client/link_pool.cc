@@ -52,6 +52,14 @@ std::vector<NodeLink*> LinkPool::ListOpenLinks() const {
   return open_links;
 }
 
+std::vector<NodeLink*> LinkPool::ListRelayedLinks() const {
+  std::vector<NodeLink*> relayed_links;
+  for (const auto& link : links_) {
+    if (link != nullptr && link->is_relayed()) relayed_links.push_back(link.get());
+  }
+  return relayed_links;
+}
+
 void LinkPool::PingVerifiedLinks() {
   for (const auto& link : links_) {
     if (link != nullptr && link->is_verified() && link->is_open()) link->StartPinging();

@@ -33,6 +33,7 @@ class LinkPool {
   bool HasUnverifiedLink() const;
   bool HasVerifiedLink(Time min_receive_time = Time::min()) const;
   std::vector<NodeLink*> ListOpenLinks() const;
+  std::vector<NodeLink*> ListRelayedLinks() const;
   void PingVerifiedLinks();
   void MarkOpenLinksVerified();
 

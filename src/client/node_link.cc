@@ -41,6 +41,7 @@ void NodeLink::SetEndpoint(const std::string& address, Incarnation incarnation) 
 
 void NodeLink::Disconnect() {
   channel_.reset();
+  relay_address_.clear();
   connect_timer_.Stop();
   ++hello_.generation;
   is_unknown_process_ = false;
@@ -57,11 +58,29 @@ void NodeLink::Connect() {
     connect_timer_.Start(delay);
     return;
   }
-  hello_.password = password_;
-  hello_.cluster_id = map_.cluster_id();
-  channel_ =
-      std::make_unique<Channel>(runtime_, address_, hello_, static_cast<Channel::Handler&>(*this));
+  channel_ = Dial(relay_address_, hello_, *this);
   channel_->set_previewer(handler_);
+}
+
+std::unique_ptr<Channel> NodeLink::Dial(const std::string& relay_address, Hello hello,
+                                        Channel::Handler& handler) const {
+  hello.password = password_;
+  hello.cluster_id = map_.cluster_id();
+  if (!relay_address.empty()) hello.kind = ChannelKind::kRelay;
+  return std::make_unique<Channel>(runtime_, relay_address.empty() ? address_ : relay_address,
+                                   std::move(hello), handler);
+}
+
+std::unique_ptr<Channel> NodeLink::DialProbe(const std::string& relay_address,
+                                             Channel::Handler& handler) const {
+  return Dial(relay_address, {.target_node = node()}, handler);
+}
+
+void NodeLink::ChangePath(const std::string& relay_address) {
+  Disconnect();
+  relay_address_ = relay_address;
+  ConnectWithoutDelay();
+  handler_.OnLinkClosed(*this, absl::UnavailableError("the link takes another path"));
 }
 
 void NodeLink::ConnectWithoutDelay() {

@@ -49,6 +49,7 @@ class NodeLink final : private Channel::Handler {
   bool has_failed() const { return has_failed_; }
   // True from the loss of a channel until the next reply or the next endpoint.
   bool has_failed_since_reply() const { return failure_count_ > 0; }
+  bool is_relayed() const { return !relay_address_.empty(); }
   bool is_awaiting_map() const { return is_awaiting_map_; }
   bool is_awaiting_whole_map() const { return is_awaiting_map_ && map_base_version_ == 0; }
   // Identifies the current channel. Requests sent with an older value will get no reply.
@@ -70,6 +71,12 @@ class NodeLink final : private Channel::Handler {
   // Does nothing if a channel exists. After a failure the attempt is delayed.
   void Connect();
   void ConnectWithoutDelay();
+  // An empty `relay_address` stands for the direct path. See PathSelector.
+  // Replaces the channel, and calls OnLinkClosed. The path lasts as long as the new channel.
+  void ChangePath(const std::string& relay_address);
+  // Returns a channel to the node that fences no other.
+  std::unique_ptr<Channel> DialProbe(const std::string& relay_address,
+                                     Channel::Handler& handler) const;
   // Returns true if Send is allowed. Otherwise OnLinkReady or OnLinkClosed follows.
   bool PrepareToSend(bool is_idempotent);
   // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
@@ -99,6 +106,8 @@ class NodeLink final : private Channel::Handler {
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
   void OnFragment(Channel& /*channel*/) override { last_fragment_time_ = runtime_.GetTime(); }
+  std::unique_ptr<Channel> Dial(const std::string& relay_address, Hello hello,
+                                Channel::Handler& handler) const;
   void SendPing();
   void FlushLazyOutput();
   void RecordNodeTime(uint64_t node_time_ms);
@@ -110,6 +119,7 @@ class NodeLink final : private Channel::Handler {
   Password password_;
   Hello hello_;
   std::string address_;
+  std::string relay_address_;  // Empty unless `channel_` leads through that node.
   Incarnation incarnation_ = 0;
   std::unique_ptr<Channel> channel_;
   uint64_t node_time_ms_ = 0;

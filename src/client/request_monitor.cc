@@ -15,12 +15,13 @@ bool IsConfirmedByBackup(ExecuteMode mode, ReplyCode code) {
 }
 }  // namespace
 
-RequestMonitor::RequestMonitor(Runtime& runtime, const ClientTuning& tuning, LinkPool& links,
-                               RouteTracker& routes, AbandonCallback abandon)
+RequestMonitor::RequestMonitor(Runtime& runtime, const ClientTuning& tuning, const ClusterMap& map,
+                               LinkPool& links, RouteTracker& routes, AbandonCallback abandon)
     : runtime_(runtime),
       tuning_(tuning),
       links_(links),
       routes_(routes),
+      paths_(runtime, tuning, map, links),
       abandon_(std::move(abandon)) {}
 
 bool RequestMonitor::IsUnresponsive(const Route& route) const {
@@ -62,6 +63,10 @@ void RequestMonitor::RecordReply(const BucketRequest& request, ReplyCode code) {
       IsConfirmedByBackup(request.content_.mode, code)) {
     stall->second.last_reply_time = now;
   }
+  // If many clients need a relay, a role swap is cheaper.
+  if (request.link_->is_relayed() && request.content_.node == kNoNode) [[unlikely]] {
+    ReportPrimary({request.primary_, request.backup_}, request.content_.bucket);
+  }
 }
 
 void RequestMonitor::RemoveRequest(BucketRequest& request) {
@@ -94,18 +99,31 @@ void RequestMonitor::CheckRequests() {
   }
 }
 
-void RequestMonitor::CheckStall(const Pair& pair, Stall& stall) {
+void RequestMonitor::CheckStall(const Pair& pair, const Stall& stall) {
   const Time now = runtime_.GetTime();
   routes_.WatchForChange(stall.bucket, now - stall.start_time);
   NodeLink* primary = links_.FindLink(pair.first);
   if (now - stall.last_reply_time < GetResponseTimeout() || primary == nullptr ||
-      primary->CheckLiveness(GetResponseTimeout()) || now < stall.next_report_time) {
+      primary->CheckLiveness(GetResponseTimeout())) {
     return;
   }
-  stall.next_report_time = now + tuning_.repeat_interval;
+  ReportPrimary(pair, stall.bucket);
+  if (const Duration delay = tuning_.relay_delay.ToDuration(round_trip_);
+      now - stall.last_reply_time >= delay) {
+    paths_.ProbeRelay(*primary, delay);
+  }
+}
+
+void RequestMonitor::ReportPrimary(const Pair& pair, BucketId bucket) {
+  const Time now = runtime_.GetTime();
+  if (const auto entry = next_report_times_.find(pair);
+      entry != next_report_times_.end() && now < entry->second) {
+    return;
+  }
+  std::erase_if(next_report_times_, [now](const auto& entry) { return entry.second <= now; });
+  next_report_times_[pair] = now + tuning_.repeat_interval;
   // Also for an inactive route, which may have been activated since. The backup checks that.
-  if (NodeLink* backup = links_.GetLink(pair.second))
-    backup->ReportUnreachablePrimary(stall.bucket);
+  if (NodeLink* backup = links_.GetLink(pair.second)) backup->ReportUnreachablePrimary(bucket);
 }
 
 }  // namespace pairkv

@@ -6,20 +6,22 @@
 #include <utility>
 
 #include "client/bucket_request.h"
+#include "client/path_selector.h"
 #include "client/route_tracker.h"
 
 namespace pairkv {
 
 // While a request is overdue, the monitor keeps long polls for a new route open. If its pair
-// answers nothing at all, it pings the primary, and reports it if that is unanswered too.
+// answers nothing at all, it pings the primary, and reports it if that is unanswered too. It then
+// looks for a relay.
 class RequestMonitor {
  public:
   using AbandonCallback = absl::AnyInvocable<void(BucketRequest&)>;
 
   // `abandon` receives each overdue request that has a Content::node, and must remove it. The other
   // arguments outlive the monitor.
-  RequestMonitor(Runtime& runtime, const ClientTuning& tuning, LinkPool& links,
-                 RouteTracker& routes, AbandonCallback abandon);
+  RequestMonitor(Runtime& runtime, const ClientTuning& tuning, const ClusterMap& map,
+                 LinkPool& links, RouteTracker& routes, AbandonCallback abandon);
 
   Duration round_trip() const { return round_trip_; }
   // Returns true if the pair of `route` has an overdue request, and has stopped answering.
@@ -43,24 +45,26 @@ class RequestMonitor {
     BucketId bucket = 0;       // Of the latest of them.
     Time start_time{};
     Time last_reply_time{};
-    Time next_report_time{};
   };
 
   Duration GetResponseTimeout() const { return tuning_.response_timeout.ToDuration(round_trip_); }
   Duration GetCheckInterval() const { return tuning_.overdue_age.ToDuration(round_trip_) / 4; }
   void ScheduleCheck(Duration delay);
   void CheckRequests();
-  void CheckStall(const Pair& pair, Stall& stall);
+  void CheckStall(const Pair& pair, const Stall& stall);
+  void ReportPrimary(const Pair& pair, BucketId bucket);
 
   Runtime& runtime_;
   const ClientTuning& tuning_;
   LinkPool& links_;
   RouteTracker& routes_;
+  PathSelector paths_;
   AbandonCallback abandon_;
   Duration round_trip_ = std::chrono::milliseconds(1);
   IntrusiveList<BucketRequest> recent_;  // Oldest first.
   IntrusiveList<BucketRequest> overdue_;
   std::map<Pair, Stall> stalls_;
+  std::map<Pair, Time> next_report_times_;
   Time check_time_{};
   Timer check_timer_{runtime_, [this] { CheckRequests(); }};
 };

@@ -61,7 +61,8 @@ double ComputeMaxDataAfterFailure(std::vector<NodeCapacity> nodes, double max_no
   for (int rank = 0; rank < 2; ++rank) {
     const auto largest = std::ranges::max_element(groups, {}, &GroupCapacities::value_type::second);
     std::vector<NodeCapacity> survivors = nodes;
-    std::erase_if(survivors, [&](const NodeCapacity& node) { return node.*label == largest->first; });
+    std::erase_if(survivors,
+                  [&](const NodeCapacity& node) { return node.*label == largest->first; });
     data_bytes = std::min(data_bytes, ComputeMaxData(survivors));
     groups.erase(largest);
   }
@@ -77,7 +78,8 @@ CapacityWeights ComputeCapacityWeights(const ClusterView& view, const MemoryLedg
   for (const NodeId node : view.node_ids) {
     const NodeView& info = view.nodes[node];
     if (info.is_removed) continue;
-    const auto byte_count = static_cast<double>(std::max<int64_t>(memory.GetCapacityBytes(node), 1));
+    const auto byte_count =
+        static_cast<double>(std::max<int64_t>(memory.GetCapacityBytes(node), 1));
     nodes.push_back({node, info.host_hash, info.domain_hash, byte_count});
     low_bytes = std::min(low_bytes, byte_count);
     if (byte_count < kUnlimitedCapacityBytes) high_bytes = std::max(high_bytes, byte_count);
@@ -85,7 +87,8 @@ CapacityWeights ComputeCapacityWeights(const ClusterView& view, const MemoryLedg
   if (low_bytes >= kSufficientDataRatio * high_bytes) return {};
   const double max_data_bytes = ComputeMaxDataAfterFailure(nodes, high_bytes);
   const auto is_sufficient = [&](double max_node_bytes) {
-    return ComputeMaxDataAfterFailure(nodes, max_node_bytes) >= kSufficientDataRatio * max_data_bytes;
+    return ComputeMaxDataAfterFailure(nodes, max_node_bytes) >=
+           kSufficientDataRatio * max_data_bytes;
   };
   if (is_sufficient(low_bytes)) return {};
   // Finds the least capacity from which on all nodes may have equal shares.

@@ -137,10 +137,12 @@ void LimitToShares(const PairGraph& graph, const ClusterView& view, size_t bucke
   }
   for (const NodeId node : view.node_ids) {
     // A node with more than its normal share is using the reserve for what it was kept for.
-    const double share = std::max(2 * weights.GetWeight(node) / total_weight,
-                                  graph.GetVertex(node).copy_count / static_cast<double>(bucket_count));
+    const double share =
+        std::max(2 * weights.GetWeight(node) / total_weight,
+                 graph.GetVertex(node).copy_count / static_cast<double>(bucket_count));
     size_t& limit_bytes = limits[node].node_bytes;
-    limit_bytes = std::min(limit_bytes, static_cast<size_t>(kMaxFillRatio * weights.max_data_bytes * share));
+    limit_bytes =
+        std::min(limit_bytes, static_cast<size_t>(kMaxFillRatio * weights.max_data_bytes * share));
   }
 }
 

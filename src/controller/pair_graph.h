@@ -20,8 +20,8 @@ class PairGraph {
     uint32_t copy_count = 0;
     uint32_t primary_count = 0;
     absl::btree_map<NodeId, BucketSet> partners;  // No set is empty.
-    uint64_t host = 0;  // As NodeView::host_hash.
-    double weight = 1;  // See CapacityWeights.
+    uint64_t host = 0;                            // As NodeView::host_hash.
+    double weight = 1;                            // See CapacityWeights.
   };
 
   explicit PairGraph(const ClusterMap& map);

@@ -17,8 +17,8 @@ std::optional<NodeId> ChooseNewPartner(const PairGraph& graph, const ClusterView
     if (!view.CanPair(source, node) || !filter(node) || graph.GetSharedCount(source, node) > 0) {
       continue;
     }
-    best.Offer(node,
-               {RankPartnerHost(graph, source, node), graph.GetDegree(node), graph.GetLoad(node, 1), HashNodes(source, node)});
+    best.Offer(node, {RankPartnerHost(graph, source, node), graph.GetDegree(node),
+                      graph.GetLoad(node, 1), HashNodes(source, node)});
   }
   return best.node();
 }
@@ -33,7 +33,8 @@ size_t RankPartnerHost(const PairGraph& graph, NodeId source, NodeId target) {
     return is_duplicate ? kMaxHostDegree + 1 : 0;
   }
   const size_t degree = graph.GetHostDegree(target);
-  const bool has_room = degree < kMaxHostDegree && graph.GetHostDegree(source) < kDefaultPartnerCount;
+  const bool has_room =
+      degree < kMaxHostDegree && graph.GetHostDegree(source) < kDefaultPartnerCount;
   return (has_room ? 1 : kMaxHostDegree + 2) + degree;
 }
 
@@ -57,8 +58,7 @@ std::optional<NodeId> ChoosePartner(const PairGraph& graph, const ClusterView& v
   BestNode<std::tuple<double, size_t, uint64_t>> best;
   for (const auto& [partner, buckets] : graph.GetVertex(source).partners) {
     if (!view.CanPair(source, partner) || !filter(partner)) continue;
-    best.Offer(partner,
-               {graph.GetLoad(partner, 1), buckets.size(), HashNodes(source, partner)});
+    best.Offer(partner, {graph.GetLoad(partner, 1), buckets.size(), HashNodes(source, partner)});
   }
   return best.node();
 }
@@ -103,7 +103,8 @@ std::optional<std::pair<NodeId, NodeId>> ChooseInitialPair(const PairGraph& grap
   BestNode<std::pair<double, double>> best;
   for (const NodeId node : view.node_ids) {
     const PairGraph::Vertex& vertex = graph.GetVertex(node);
-    if (is_eligible(node)) best.Offer(node, {(vertex.primary_count + 1) / vertex.weight, graph.GetLoad(node)});
+    if (is_eligible(node))
+      best.Offer(node, {(vertex.primary_count + 1) / vertex.weight, graph.GetLoad(node)});
   }
   if (!best.node()) return std::nullopt;
   const NodeId primary = *best.node();

@@ -65,7 +65,8 @@ void Planner::AddMemoryReport(NodeId sender, const control::MemoryReport& report
 
 bool Planner::UpdateWeights(const ClusterView& view, Time now) {
   if (memory_.TakeCapacityChange() || needs_full_scan_) {
-    if (weights_ == next_weights_) weight_change_time_ = now + options_.tuning.capacity_report_delay;
+    if (weights_ == next_weights_)
+      weight_change_time_ = now + options_.tuning.capacity_report_delay;
     next_weights_ = ComputeCapacityWeights(view, memory_);
   }
   if (weights_ == next_weights_) return true;
@@ -100,7 +101,8 @@ void Planner::Plan(const ClusterView& view, Time now) {
   const bool has_enough_nodes = arrived_count >= options_.initial_node_count ||
                                 (2 * arrived_count > options_.initial_node_count &&
                                  now - last_arrival_time_ >= options_.tuning.start_up_timeout);
-  const Pass pass{view, now, (has_enough_nodes && has_weights) || state_.map().GetRoute(0).epoch > 0,
+  const Pass pass{view, now,
+                  (has_enough_nodes && has_weights) || state_.map().GetRoute(0).epoch > 0,
                   options_.partner_count != 0 ? options_.partner_count : kDefaultPartnerCount};
   MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;

@@ -266,7 +266,8 @@ std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
   for (const NodeId node : receivers_) {
     const size_t degree = graph_.GetDegree(node);
     if (degree > 0 && degree < partner_count_ + kPartnerSlack && HasSlot(node)) {
-      candidates.emplace_back(RankPartnerHost(graph_, receiver, node), degree, HashNodes(receiver, node), node);
+      candidates.emplace_back(RankPartnerHost(graph_, receiver, node), degree,
+                              HashNodes(receiver, node), node);
     }
   }
   std::priority_queue queue(std::greater<>{}, std::move(candidates));

@@ -31,6 +31,7 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
 }
 
 void DataPlane::Adopt(std::unique_ptr<Channel> channel) {
+  if (channel->remote().kind == ChannelKind::kRelay) return relay_.Adopt(std::move(channel));
   channel->set_previewer(prefetcher_);
   const Hello& hello = channel->remote();
   const bool is_other_node = hello.node != kNoNode && hello.node != context_.self.node &&

@@ -8,6 +8,7 @@
 #include "node/client_sessions.h"
 #include "node/liveness_reporter.h"
 #include "node/prefetcher.h"
+#include "node/relay.h"
 #include "node/value_uploader.h"
 #include "node/write_throttle.h"
 #include "replication/backup.h"
@@ -62,6 +63,7 @@ class DataPlane final : private PeerNetwork::Handler,
   ViewChanger view_changer_;
   SnapshotServer snapshot_server_{context_, replicator_, copy_sender_};
   ClientSessions sessions_;
+  Relay relay_{context_};
   TransactionLayer transactions_;
   ValueUploader uploader_{context_, replicator_};
   WriteThrottle throttle_{context_, replicator_,

@@ -27,6 +27,9 @@ struct ClientTuning {
   RoundTripMultiple overdue_age{4, std::chrono::milliseconds(10), std::chrono::milliseconds(40)};
   // A pair or a node that has answered nothing for this long is suspected of having failed.
   RoundTripMultiple response_timeout{8, std::chrono::milliseconds(50)};
+  // A primary that has answered nothing for this long, and is still up, is probed through another
+  // node. Most failovers end sooner. It is also the timeout of that probe.
+  RoundTripMultiple relay_delay{24, std::chrono::milliseconds(150)};
   // Of pings, reports, added long polls, map pulls and seeds, and the longest reconnect or retry
   // delay after a failure.
   Duration repeat_interval = std::chrono::milliseconds(200);
@@ -41,7 +44,7 @@ struct ClientTuning {
 
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(credit.lifetime, credit.refusal_duration, credit.refusal_delay,
-                               credit.report_interval, overdue_age, response_timeout,
+                               credit.report_interval, overdue_age, response_timeout, relay_delay,
                                repeat_interval, max_conflict_backoff_factor, suspension_duration,
                                max_one_round_latency, max_outcome_delay);
     randomizer.DrawParameter(credit.initial_call_count, 1, 8);

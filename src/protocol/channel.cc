@@ -77,9 +77,13 @@ absl::Status DecodeRefusal(std::string_view payload) {
   return {static_cast<absl::StatusCode>(refusal.status_code), refusal.message};
 }
 
-Role GetRequiredRole(ChannelKind kind) {
-  if (kind == ChannelKind::kClient) return Role::kApplication;
-  return kind == ChannelKind::kSnapshot ? Role::kAdmin : Role::kCluster;
+bool IsFromClient(const Hello& hello) {
+  return hello.kind == ChannelKind::kClient || hello.kind == ChannelKind::kRelay;
+}
+
+Role GetRequiredRole(const Hello& hello) {
+  if (IsFromClient(hello)) return Role::kApplication;
+  return hello.kind == ChannelKind::kSnapshot ? Role::kAdmin : Role::kCluster;
 }
 
 }  // namespace
@@ -209,7 +213,7 @@ size_t Channel::OnData(std::string_view input) {
   partial_frame_bytes_ = 0;
   constexpr size_t kMinSlowFrameBytes = size_t{64} << 10U;
   // A short request can cause much work. Other frames cause work in proportion to their size.
-  const bool may_yield = credentials_ != nullptr && remote_.kind == ChannelKind::kClient;
+  const bool may_yield = credentials_ != nullptr && IsFromClient(remote_);
   absl::Status status;
   MessageType type{};
   while (status.ok() && !is_closing_ && input.size() - offset >= kFrameHeaderBytes) {
@@ -270,7 +274,7 @@ void Channel::OnClosed(const absl::Status& reason) {
 absl::Status Channel::HandleFragment(std::string_view payload) {
   if (background_receiver_ == nullptr) {
     background_receiver_ = std::make_unique<BackgroundReceiver>(
-        /*reserves_frames=*/credentials_ == nullptr || remote_.kind != ChannelKind::kClient);
+        /*reserves_frames=*/credentials_ == nullptr || !IsFromClient(remote_));
   }
   const absl::StatusOr<ByteBuffer> frame = background_receiver_->AddFragment(payload);
   if (!frame.ok()) return frame.status();
@@ -311,19 +315,8 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   if (remote_.kind == ChannelKind::kPeer || remote_.kind == ChannelKind::kControl) {
     connection_->SetHighPriority();
   }
-  // Copies fill whole segments, and failure detection relies on the control channel.
-  const bool carries_requests =
-      remote_.kind == ChannelKind::kClient || remote_.kind == ChannelKind::kPeer;
   if (credentials_ != nullptr) {
-    is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
-    HelloReply reply{.cluster_id = local_.cluster_id,
-                     .node = local_.node,
-                     .incarnation = local_.client_id,
-                     .features = kBaseFeatures,
-                     .node_time_ms = local_.node_time_ms};
-    if (is_upgrade_expected_) reply.features |= kDatagramFeature;
-    if (carries_requests) reply.features |= kBackgroundFeature;
-    Send(reply);
+    if (remote_.kind != ChannelKind::kRelay) AnswerHello(local_);
   } else {
     if ((remote_features_ & kDatagramFeature) != 0) frames_until_upgrade_ = kUpgradeFrameCount;
     if ((remote_features_ & kBackgroundFeature) != 0)
@@ -333,9 +326,23 @@ absl::Status Channel::HandleFrame(MessageType type, std::string_view payload) {
   return absl::OkStatus();
 }
 
+void Channel::AnswerHello(const Hello& acceptor) {
+  // Copies fill whole segments, and failure detection relies on the control channel.
+  const bool carries_requests = IsFromClient(remote_) || remote_.kind == ChannelKind::kPeer;
+  is_upgrade_expected_ = carries_requests && connection_->ReserveDatagramToken() != 0;
+  HelloReply reply{.cluster_id = acceptor.cluster_id,
+                   .node = acceptor.node,
+                   .incarnation = acceptor.client_id,
+                   .features = kBaseFeatures,
+                   .node_time_ms = acceptor.node_time_ms};
+  if (is_upgrade_expected_) reply.features |= kDatagramFeature;
+  if (carries_requests) reply.features |= kBackgroundFeature;
+  Send(reply);
+}
+
 absl::Status Channel::Authenticate() {
   role_ = credentials_->Authenticate(remote_.password.GetPresentedValue());
-  if (role_ >= GetRequiredRole(remote_.kind)) return absl::OkStatus();
+  if (role_ >= GetRequiredRole(remote_)) return absl::OkStatus();
   return absl::PermissionDeniedError("the password is wrong or lacks the required role");
 }
 
@@ -406,8 +413,7 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
     return absl::FailedPreconditionError(
         fmt::format("wire version {} is not supported; expected {}", wire_version, kWireVersion));
   }
-  if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kSnapshot ||
-      remote_.node > kNoNode) {
+  if (!DecodeRemoteHello(payload) || remote_.kind > ChannelKind::kRelay || remote_.node > kNoNode) {
     return absl::InvalidArgumentError("malformed Hello frame");
   }
   if (credentials_ == nullptr && (remote_features_ & kBaseFeatures) != kBaseFeatures) {
@@ -422,7 +428,8 @@ absl::Status Channel::AcceptHello(std::string_view payload) {
     return absl::FailedPreconditionError(fmt::format("cluster ID {:016x} differs from {:016x}",
                                                      remote_.cluster_id, local_.cluster_id));
   }
-  if (remote_.target_node != kNoNode && remote_.target_node != local_.node) {
+  if (remote_.target_node != kNoNode && remote_.target_node != local_.node &&
+      remote_.kind != ChannelKind::kRelay) {
     return absl::FailedPreconditionError(
         fmt::format("this address does not belong to node {}", remote_.target_node));
   }

@@ -18,8 +18,9 @@ inline constexpr uint32_t kWireVersion = 1;
 inline constexpr size_t kFrameHeaderBytes = 5;  // Little-endian payload size (4), type (1).
 inline constexpr size_t kMaxFrameBytes = size_t{96} << 20U;
 
-// kClient needs Role::kApplication, kSnapshot needs Role::kAdmin, and the others Role::kCluster.
-enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl, kSnapshot };
+// kClient and kRelay need Role::kApplication, kSnapshot needs Role::kAdmin, and the others
+// Role::kCluster. For kRelay, the acceptor connects to Hello::target_node as that client.
+enum class ChannelKind : uint8_t { kClient, kPeer, kBulk, kControl, kSnapshot, kRelay };
 
 // The dialer's first frame, and what an acceptor tells of itself in its reply.
 struct Hello {
@@ -138,6 +139,9 @@ class Channel final : private Connection::Handler {
   size_t GetHeldBackgroundBytes() const;
   // Of the incomplete frames for which OnFragment was called.
   size_t GetPartialInputBytes() const;
+  // Names `acceptor` to the dialer. The channel calls it itself, unless it is of
+  // ChannelKind::kRelay.
+  void AnswerHello(const Hello& acceptor);
   // Tells the remote side why the caller is about to destroy the channel.
   void SendRefusal(const absl::Status& reason);
   // Delivers no more messages, and calls OnClose in the next loop iteration.

@@ -27,6 +27,7 @@ std::vector<WeightedKind> ListFaultKinds() {
       {{"isolate_with_client", &Faults::IsolateWithClient}, 9},
       {{"isolate_from_servers", &Faults::IsolateFromServers}, 2},
       {{"cut_pair_link", &Faults::CutPairLink}, 3},
+      {{"cut_client_path", &Faults::CutClientPath}, 4},
       {{"cut_control_links", &Faults::CutControlLinks}, 3},
       {{"cut_random_links", &Faults::CutRandomLinks}, 4},
       {{"split_network", &Faults::SplitNetwork}, 2},

@@ -221,6 +221,14 @@ Callback Faults::CutPairLink(SimProgram& target) {
   return BlockPaths({target.host}, {DrawPartner(target).host}, /*allows_one_way=*/true);
 }
 
+Callback Faults::CutClientPath(SimProgram& target) {
+  if (!target.is_node()) return nullptr;
+  std::vector<HostIndex> hosts = {target.host};
+  if (random_.DrawBool(0.3)) hosts.push_back(DrawPartner(target).host);
+  return BlockPaths({random_.DrawElement(cluster_.clients())->host}, hosts,
+                    /*allows_one_way=*/true);
+}
+
 Callback Faults::CutControlLinks(SimProgram& target) {
   if (!target.is_node()) {
     return BlockPaths({target.host}, {cluster_.config().host()}, /*allows_one_way=*/true);

@@ -72,6 +72,8 @@ class Faults {
   Callback IsolateWithClient(SimProgram& target);
   Callback IsolateFromServers(SimProgram& target);
   Callback CutPairLink(SimProgram& target);
+  // Cuts a client from `target` and perhaps its partner, so that it needs a relay.
+  Callback CutClientPath(SimProgram& target);
   Callback CutControlLinks(SimProgram& target);
   // Cuts `target` from the controllers only.
   Callback FreezeMap(SimProgram& target);

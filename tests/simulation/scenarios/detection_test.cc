@@ -1,5 +1,6 @@
 // Failure detection with real nodes and clients. Every duration is simulated time.
 #include "tests/simulation/cluster/convergence.h"
+#include "tests/simulation/scenarios/relay_frames.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv::detection_test {
@@ -47,6 +48,7 @@ TEST(DetectionScenario, CutLinkMakesNeitherOfItsEndsSlow) {
 
 TEST(DetectionScenario, NodeThatNoClientReachesGivesUpItsPrimaries) {
   Scenario scenario;
+  RefuseRelays(scenario);
   scenario.Write("key", "before");
   SimProgram& node = scenario.GetPrimary("key");
   scenario.CutLinks(node, scenario.cluster().clients());
@@ -99,6 +101,7 @@ TEST(DetectionScenario, NodeThatReceivesNothingIsDetectedSoonAfterEarlierPauses)
 
 TEST(DetectionScenario, OneClientWithABadNetworkMovesNoBucket) {
   Scenario scenario;
+  RefuseRelays(scenario);
   scenario.Write("key", "before", /*client_index=*/0);
   scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
   EXPECT_NE(scenario.Execute(0, {MakeGet("key")}, {.timeout = seconds(5)}).outcome,

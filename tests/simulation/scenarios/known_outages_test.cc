@@ -25,13 +25,5 @@ TEST(KnownOutageScenario, NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsRepla
   ExpectKnownIssue(!is_replaced, "3.6: the node keeps its buckets for 30 s");
 }
 
-TEST(KnownOutageScenario, OnlyClientThatCannotReachAPrimaryIsServed) {
-  Scenario scenario;
-  scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
-  const bool is_served = scenario.Execute(0, {MakeGet("key")}, {.timeout = 10s}).is_committed();
-  scenario.FinishAndCheck();
-  ExpectKnownIssue(!is_served, "3.17: one client's reports move no primary");
-}
-
 }  // namespace
 }  // namespace pairkv::known_outages_test

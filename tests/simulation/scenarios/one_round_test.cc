@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "tests/simulation/scenarios/planted_failure.h"
+#include "tests/simulation/scenarios/relay_frames.h"
 #include "tests/simulation/scenarios/role_fault.h"
 #include "tests/simulation/scenarios/scenario.h"
 #include "transaction/messages.h"
@@ -31,6 +32,8 @@ class Trade {
     }
     cluster.RunFor(milliseconds(200));
     cluster.set_frame_hook([this](const SimFrame& frame) {
+      // A relay would replace the channel whose frames a rule holds.
+      if (IsRelayHello(frame)) return FrameAction::kDrop;
       for (const auto& [action, is_match] : rules_) {
         if (is_match(frame)) return action;
       }

@@ -1,6 +1,7 @@
 // How soon calls continue after a node fails, stops, or becomes unreachable for clients.
 #include <gtest/gtest.h>
 
+#include "tests/simulation/scenarios/relay_frames.h"
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv::resume_test {
@@ -55,6 +56,7 @@ INSTANTIATE_TEST_SUITE_P(Faults, ResumeScenario,
 
 TEST(UnreachableNodeScenario, ClusterLeavesANodeThatNoClientReaches) {
   Scenario scenario;
+  RefuseRelays(scenario);
   SimProgram& primary = scenario.GetPrimary("key");
   scenario.CutLinks(primary, scenario.cluster().clients());
   std::vector<const Scenario::PendingResult*> writes;
@@ -69,6 +71,7 @@ TEST(UnreachableNodeScenario, ClusterLeavesANodeThatNoClientReaches) {
 
 TEST(UnreachableNodeScenario, OneClientWithABrokenPathMovesNoBucket) {
   Scenario scenario;
+  RefuseRelays(scenario);
   const Epoch epoch = scenario.GetRoute("key").epoch;
   scenario.CutLinks(scenario.GetPrimary("key"), {&scenario.GetClient(0)});
   for (int count = 0; count < 3; ++count) {

@@ -1,0 +1,65 @@
+#include "client/path_selector.h"
+
+#include <algorithm>
+
+namespace pairkv {
+namespace {
+
+constexpr int kRepeatsPerDirectProbe = 5;  // Of ClientTuning::repeat_interval.
+
+}  // namespace
+
+void PathSelector::ProbeRelay(NodeLink& link, Duration timeout) {
+  const NodeInfo* info = map_.FindNode(link.node());
+  if (relay_timeout_timer_.is_running() || info == nullptr || !info->is_up) return;
+  const Time now = runtime_.GetTime();
+  if (now - relay_probe_time_ > 2 * timeout) attempt_count_ = 0;
+  const NodeLink* relay = ChooseRelay(link);
+  if (relay == nullptr) return;
+  runtime_.counters().Increment("client_relay_probes");
+  ++attempt_count_;
+  relay_probe_time_ = now;
+  relay_address_ = relay->address();
+  relay_probe_ = {link.DialProbe(relay_address_, *this), &link};
+  relay_timeout_timer_.Start(timeout);
+}
+
+const NodeLink* PathSelector::ChooseRelay(const NodeLink& link) const {
+  std::vector<NodeLink*> relays = links_.ListOpenLinks();
+  std::erase_if(relays,
+                [&](const NodeLink* relay) { return relay == &link || relay->is_relayed(); });
+  if (relays.empty()) return nullptr;
+  // A recent reply shows a working path, and differs between clients.
+  std::ranges::stable_sort(relays, std::greater(), &NodeLink::last_receive_time);
+  return relays[attempt_count_ % relays.size()];
+}
+
+void PathSelector::ProbeDirectPath() {
+  direct_probe_ = {};
+  std::vector<NodeLink*> relayed_links = links_.ListRelayedLinks();
+  if (relayed_links.empty()) return;
+  NodeLink& link = *relayed_links[direct_probe_count_++ % relayed_links.size()];
+  direct_probe_ = {link.DialProbe(/*relay_address=*/"", *this), &link};
+  direct_timer_.Start(kRepeatsPerDirectProbe * tuning_.repeat_interval);
+}
+
+void PathSelector::OnOpen(Channel& channel) {
+  if (&channel == direct_probe_.channel.get()) {
+    NodeLink& link = *std::exchange(direct_probe_, {}).link;
+    if (link.is_relayed()) link.ChangePath(/*relay_address=*/"");
+    return ProbeDirectPath();
+  }
+  NodeLink& link = *std::exchange(relay_probe_, {}).link;
+  if (link.last_receive_time() >= relay_probe_time_) return;
+  runtime_.counters().Increment("client_relayed_links");
+  attempt_count_ = 0;
+  relay_timeout_timer_.Stop();
+  direct_timer_.Start(kRepeatsPerDirectProbe * tuning_.repeat_interval);
+  link.ChangePath(relay_address_);
+}
+
+void PathSelector::OnClose(Channel& channel, const absl::Status& /*reason*/) {
+  (&channel == direct_probe_.channel.get() ? direct_probe_ : relay_probe_) = {};
+}
+
+}  // namespace pairkv
