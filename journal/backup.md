@@ -187,3 +187,59 @@ values take 19.5 s. A validator that stops at the first invalid byte made it 2.9
 
 An import writes its source to a temporary file first. Two passes over Redis would also name the
 unsupported keys in advance, but not a hash that turns out too large, and a pipe cannot be read twice.
+
+## The steps of a cut, as built
+
+1. The command asks every node for its primary buckets, until all buckets answer within
+   `--max-hold-ms` (50). For up to 10 s it also waits until no bucket is changing its epoch. After a failed
+   attempt, the nodes finish no planned move until the cut is taken, for at most 5 s of every 10 s.
+2. Each node takes a copy-on-write snapshot of those buckets. It keeps executing requests, but sends
+   no further entries to its backups, so nothing commits.
+3. When every bucket has a snapshot, the command releases the nodes. If that takes longer than
+   `--max-hold-ms`, it repeats the cut. A node that gets no release resumes after twice that time.
+4. A snapshot counts once its entries are synced on both members and the backup has confirmed its epoch.
+5. The command reads from all primaries at once, at up to `--node-rate-mb` (50) MB/s from each. If one
+   fails, it takes another cut, and reads only the changes and that node's buckets.
+6. A prepared write is applied if the cut has its commit decision, or all prepares of a one-round commit.
+
+## The proof of a recovery, as built
+
+A disk is *defective* if its log is missing or damaged, if that ends before its node's last known start
+or clean stop, or if it is a copy that was not made after a clean stop. Without an original directory, every copy is
+defective. In place of etcd, the command reads
+the file `last-map`, which each node rewrites within about a second of any node's start or removal.
+If that fails, as on a full disk, the node tries again every second.
+A node of 0.2.0 has no such file, so its disk is defective unless the node stopped cleanly.
+
+| Defective disks | Complete up to that time |
+| --- | --- |
+| None | Every bucket with two copies |
+| One | Every bucket whose latest epoch is on two disks. The others are current too, unless their only disk is an old copy |
+| Two or more | None: any bucket may have moved to those disks |
+
+A bucket is always in doubt if each of its last two holders is defective or removed, or has restarted since
+the bucket last served. All are if a directory has run in a copy of the cluster, or in a history that a restore replaced.
+
+## Figures of 0.2.1
+
+8M accounts (16M keys, 7.05 GB) on 8 nodes of one shared 32-core machine, with 16,384 buckets and the
+backup on tmpfs. The backups ran during `pairkv bench --rate 12000`, the main job's rate for each node.
+The time of the second backup omits its check of the first one's files, which reads as much as `verify`.
+
+| Operation | Time | Stored |
+| --- | --- | --- |
+| First backup | 25.9 s | 7.05 GB |
+| Backup one minute after the previous one | 1.0 s | 222 MB |
+| `verify --backup N` | 1.2 s | |
+| `restore`, three runs | 9.6, 7.6, 7.7 s | |
+| For comparison, `pairkv bench --phase load`, alternating with those | 7.7, 7.3 s | |
+| `export` | 38 s | 10.0 GB |
+| `recover`, with 2.1 GB of memory | 88 s | 7.05 GB |
+
+None of that run's 204,000 trades was late. With 200,000 accounts on each node, 113 of 502,000 trades were
+late in nine runs with backups. All of those were in three of the runs, for an unknown cause.
+
+A hold lasts longer in a large cluster. In `pairkv_latency_model --only-trades --nodes 200 --accounts
+40000000 --duration 7 --backup-interval 2` (one seed, no faults), a backup needed four holds and made about
+280 more trades late. At one backup a minute that is 0.008% of the main job's trades. This has not been
+measured on 200 machines.

@@ -14,9 +14,9 @@ DATE = "2001-02-03"
 WALLETS = {f"wallet:{index}": 100 for index in range(50)}
 
 
-def read_procedures():
+def read_procedures(page="backup.md"):
     """Maps each heading under Procedures to its shell blocks."""
-    text = (REPOSITORY / "docs/backup.md").read_text().split("\n## Procedures\n")[1]
+    text = (REPOSITORY / "docs" / page).read_text().split("\n## Procedures\n")[1]
     sections = text.split("\n## ")[0].split("\n### ")[1:]
     return {
         part.split("\n")[0]: re.findall(r"```sh\n(.*?)```", part, re.DOTALL) for part in sections
