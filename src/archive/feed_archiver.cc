@@ -11,6 +11,8 @@
 namespace pairkv {
 namespace {
 
+constexpr Duration kGapLogInterval = std::chrono::seconds(10);
+
 FeedReaderOptions SetStartPosition(FeedReaderOptions options, const FeedPosition& position) {
   options.position = position;
   return options;
@@ -44,7 +46,8 @@ void FeedArchiver::OnBatch(FeedBatch batch) {
     progress_.gap_count += event.kind == FeedEventKind::kGap && has_transaction_ ? 1 : 0;
   }
   progress_.event_count += batch.events.size();
-  if (progress_.gap_count > previous_gap_count) {
+  if (progress_.gap_count > previous_gap_count && runtime_.GetTime() >= next_gap_log_time_) {
+    next_gap_log_time_ = runtime_.GetTime() + kGapLogInterval;
     spdlog::error("the feed has a gap before {}; take a backup, to be able to restore later times",
                   FormatFeedTime(batch.watermark));
   }

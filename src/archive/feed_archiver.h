@@ -59,6 +59,7 @@ class FeedArchiver final : private FeedReader::Handler {
   FeedTimestamp pending_end_;
   ByteBuffer pending_events_;
   Time last_write_time_{};
+  Time next_gap_log_time_{};
   // While this is true, only the executor uses the next three.
   bool is_writing_ = false;
   ArchiveWriter writer_;

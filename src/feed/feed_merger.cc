@@ -97,7 +97,6 @@ void FeedMerger::AddRecord(BucketId bucket, FeedCursor cursor, const ChangeRecor
   transaction.time_ms = std::max(transaction.time_ms, stream.last_time_ms);
   transaction.slots.push_back(
       &stream.slots.emplace_back(Slot{cursor, record.applied_version, &transaction}));
-  stream.buffered_bytes += CountBufferedBytes(event.parts.back());
   buffered_bytes_ += CountBufferedBytes(event.parts.back());
   if (!event.attempt || event.attempt->home == bucket) {
     transaction.has_home = true;
@@ -207,7 +206,6 @@ void FeedMerger::Deliver(Transaction& transaction, std::vector<FeedEvent>& event
   for (size_t index = 0; index < event.parts.size(); ++index) {
     FeedPart& part = event.parts[index];
     Stream& stream = streams_[part.bucket];
-    stream.buffered_bytes -= CountBufferedBytes(part);
     buffered_bytes_ -= CountBufferedBytes(part);
     if (is_gap) part = {part.bucket, transaction.slots[index]->applied_version};
     has_changes |= !part.mutations.empty();

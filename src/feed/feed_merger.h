@@ -28,9 +28,8 @@ class FeedMerger {
 
   // Of the next byte to fetch.
   const FeedCursor& GetCursor(BucketId bucket) const { return streams_[bucket].cursor; }
-  // Of the last record that was fetched.
-  uint64_t GetLastTimeMs(BucketId bucket) const { return streams_[bucket].last_time_ms; }
-  size_t GetBufferedBytes(BucketId bucket) const { return streams_[bucket].buffered_bytes; }
+  // Of the incomplete record before that cursor.
+  size_t GetPartialBytes(BucketId bucket) const { return streams_[bucket].remainder.size(); }
   size_t buffered_bytes() const { return buffered_bytes_; }
 
   // Ignores a chunk for an outdated cursor. Returns false if `chunk` is malformed. `node_time_ms`
@@ -81,7 +80,6 @@ class FeedMerger {
     std::vector<uint64_t> skipped_versions;
     uint64_t max_version = 0;
     uint64_t last_time_ms = 0;
-    size_t buffered_bytes = 0;
     std::optional<FeedChunk::Loss> loss;  // Until its gap is delivered.
     Probe probe;
   };

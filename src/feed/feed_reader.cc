@@ -47,8 +47,9 @@ class FeedReader::Implementation {
   struct BucketProgress {
     FeedCursor acknowledged;
     uint64_t answered_round = 0;
-    bool is_at_end = false;   // As of `answered_round`.
-    bool is_awaited = false;  // It lacks a part of a transaction that is due.
+    uint64_t fetched_time_ms = 0;  // The records up to this time have arrived.
+    bool is_at_end = false;        // As of `answered_round`.
+    bool is_awaited = false;       // It lacks a part of a transaction that is due.
   };
   // The clocks in the replies of one round.
   struct NodeTimes {
@@ -59,7 +60,6 @@ class FeedReader::Implementation {
 
   void Poll();
   FeedRequest BuildRequest(std::span<const BucketId> buckets);
-  bool ShouldFetch(BucketId bucket) const;
   bool OnReply(uint64_t round, const FeedReply& reply);
   void RecordAnswer(BucketId bucket, uint64_t round, bool is_at_end);
   void FinishRound();
@@ -94,24 +94,25 @@ void FeedReader::Implementation::Poll() {
 FeedRequest FeedReader::Implementation::BuildRequest(std::span<const BucketId> buckets) {
   FeedRequest request{.settings = settings_, .max_bytes = options_.max_reply_bytes};
   request.items.reserve(buckets.size());
+  // A node sends its oldest records first, so its buckets advance together.
+  const bool is_behind = std::ranges::any_of(buckets, [this](BucketId bucket) {
+    return buckets_[bucket].answered_round < round_ &&
+           buckets_[bucket].fetched_time_ms <= due_time_ms_;
+  });
   for (const BucketId bucket : buckets) {
     const BucketProgress& progress = buckets_[bucket];
     const FeedCursor& cursor = merger_->GetCursor(bucket);
     const uint64_t acknowledged_offset =
         progress.acknowledged.stream_id == cursor.stream_id ? progress.acknowledged.offset : 0;
-    const bool is_paused = is_paused_ || !ShouldFetch(bucket);
+    const bool should_fetch = is_behind ||
+                              merger_->buffered_bytes() < options_.max_buffered_bytes ||
+                              (progress.is_awaited && progress.answered_round < round_);
+    const bool is_paused = is_paused_ || !should_fetch;
     request.items.push_back({bucket, cursor, SubtractSaturating(cursor.offset, acknowledged_offset),
-                             is_paused, progress.is_awaited});
+                             is_paused, progress.is_awaited, merger_->GetPartialBytes(bucket)});
     if (is_paused && !is_paused_) RecordAnswer(bucket, round_, /*is_at_end=*/false);
   }
   return request;
-}
-
-bool FeedReader::Implementation::ShouldFetch(BucketId bucket) const {
-  return merger_->buffered_bytes() < options_.max_buffered_bytes ||
-         merger_->GetBufferedBytes(bucket) <= options_.max_buffered_bytes / buckets_.size() ||
-         (buckets_[bucket].answered_round < round_ &&
-          (buckets_[bucket].is_awaited || merger_->GetLastTimeMs(bucket) <= due_time_ms_));
 }
 
 bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply) {
@@ -129,13 +130,20 @@ bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply)
   if (reply.oldest_prepare_time_ms != 0 && round == round_) {
     times_.oldest_prepare_ms = std::min(times_.oldest_prepare_ms, reply.oldest_prepare_time_ms);
   }
-  for (const BucketId bucket : reply.idle_buckets) RecordAnswer(bucket, round, /*is_at_end=*/true);
+  const auto record_fetch = [&](BucketId bucket, bool is_at_end, uint64_t next_time_ms) {
+    const uint64_t time_ms =
+        is_at_end ? reply.unix_time_ms
+                  : std::min(SubtractSaturating(next_time_ms, 1), reply.unix_time_ms);
+    buckets_[bucket].fetched_time_ms = std::max(buckets_[bucket].fetched_time_ms, time_ms);
+    RecordAnswer(bucket, round, is_at_end);
+  };
+  for (const BucketId bucket : reply.idle_buckets) record_fetch(bucket, /*is_at_end=*/true, 0);
   for (Decoder decoder(reply.chunks); !decoder.empty();) {
     FeedChunk chunk;
     if (!decoder.Read(chunk) || !merger_->AddChunk(chunk, reply.unix_time_ms, round, round_)) {
       return false;
     }
-    RecordAnswer(chunk.bucket, round, chunk.is_at_end);
+    record_fetch(chunk.bucket, chunk.is_at_end, chunk.next_time_ms);
   }
   return true;
 }
@@ -156,7 +164,7 @@ void FeedReader::Implementation::FinishRound() {
     buckets_[bucket].is_awaited = false;
     if (buckets_[bucket].is_at_end) continue;
     has_backlog = true;
-    due_time_ms_ = std::min(due_time_ms_, merger_->GetLastTimeMs(bucket));
+    due_time_ms_ = std::min(due_time_ms_, buckets_[bucket].fetched_time_ms);
   }
   for (const BucketId bucket : merger_->FindAwaitedBuckets(round_, due_time_ms_)) {
     buckets_[bucket].is_awaited = true;

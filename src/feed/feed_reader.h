@@ -18,7 +18,7 @@ struct FeedReaderOptions {
   FeedPosition position;
   Duration poll_interval = std::chrono::milliseconds(100);
   uint32_t max_reply_bytes = uint32_t{4} << 20U;
-  // Above this, the reader fetches only the buckets that the oldest transactions wait for.
+  // Above this, the reader fetches only from the nodes that the oldest transactions wait for.
   size_t max_buffered_bytes = size_t{64} << 20U;
 };
 

@@ -20,14 +20,15 @@ struct FeedRequest {
     // The records of `cursor.stream_id` before `cursor.offset - unacknowledged_bytes` may be
     // dropped.
     uint64_t unacknowledged_bytes = 0;
-    bool is_paused = false;  // Only acknowledges, and gets no FeedChunk.
-    bool is_probe = false;   // Gets a FeedChunk with `prepared_attempts`, even without records.
-    PAIRKV_FIELDS(bucket, cursor, unacknowledged_bytes, is_paused, is_probe)
+    bool is_paused = false;      // Only acknowledges, and gets no FeedChunk.
+    bool is_probe = false;       // Gets a FeedChunk with `prepared_attempts`, even without records.
+    uint64_t partial_bytes = 0;  // Of the record that `cursor` lies in, before it.
+    PAIRKV_FIELDS(bucket, cursor, unacknowledged_bytes, is_paused, is_probe, partial_bytes)
   };
   uint64_t id = 0;
   MapVersion map_version = 0;  // As in CutRequest.
   FeedSettings settings;       // Each primary with a lower generation adopts them.
-  uint32_t max_bytes = 0;      // Of the records in the reply.
+  uint32_t max_bytes = 0;      // Of the records in the reply, which are the oldest ones.
   std::vector<Item> items;
   PAIRKV_FIELDS(id, map_version, settings, max_bytes, items)
 };
@@ -47,7 +48,9 @@ struct FeedChunk {
   std::string_view bytes;  // The last record may be incomplete.
   bool is_at_end = false;
   std::optional<std::vector<AttemptId>> prepared_attempts;  // For a probe, at the end.
+  uint64_t next_time_ms = 0;  // Of the first record that does not end within `bytes`.
   PAIRKV_FIELDS(bucket, start, loss, bytes, is_at_end, prepared_attempts)
+  PAIRKV_FIELDS_IF(!is_at_end, next_time_ms)
 };
 
 struct FeedReply {

@@ -12,7 +12,6 @@ namespace {
 // These two bound the time for which one callback blocks the event loop.
 constexpr size_t kMaxFeedReplyBytes = size_t{4} << 20U;
 constexpr size_t kMaxTrimmedBytes = size_t{4} << 20U;
-constexpr size_t kMinChunkBytes = 64;
 constexpr Duration kTrimInterval = std::chrono::milliseconds(5);
 // A younger prepared write is resolved before the reader's next request.
 constexpr uint64_t kLatePrepareAgeMs = 50;
@@ -33,10 +32,6 @@ FeedCursor FindChunkStart(const ChangeLog& log, const FeedCursor& cursor) {
   if (cursor.stream_id != log.header.start.stream_id) return log.header.start;
   return {cursor.stream_id,
           std::clamp(cursor.offset, log.header.start.offset, log.GetEnd().offset)};
-}
-
-size_t CountUnreadBytes(const ChangeLog& log, const FeedCursor& cursor) {
-  return log.GetEnd().offset - FindChunkStart(log, cursor).offset;
 }
 
 }  // namespace
@@ -139,8 +134,8 @@ void FeedServer::DescribeNode(const FeedRequest& request, FeedReply& reply) cons
 }
 
 void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator pending) {
-  std::vector<std::pair<Bucket*, const FeedRequest::Item*>> reads;
-  size_t unread_bytes = 0;
+  std::vector<std::pair<Bucket*, const FeedRequest::Item*>> sources;
+  std::vector<BacklogRead> reads;  // Parallel to `sources`.
   size_t trimmed_bytes = 0;
   for (const FeedRequest::Item& item : request.items) {
     Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
@@ -156,24 +151,24 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
     if (item.cursor == log.GetEnd() && !item.is_probe) {
       pending->second.reply.idle_buckets.push_back(item.bucket);
     } else {
-      reads.emplace_back(bucket, &item);
-      unread_bytes += CountUnreadBytes(log, item.cursor);
+      sources.emplace_back(bucket, &item);
+      const FeedCursor start = FindChunkStart(log, item.cursor);
+      reads.push_back(
+          {&log, start.offset, start == item.cursor ? item.partial_bytes : 0, item.is_probe});
     }
   }
-  // Each bucket gets the same fraction of its backlog, which covers about the same time.
-  const size_t max_bytes = std::min<size_t>(request.max_bytes, kMaxFeedReplyBytes);
+  SelectOldestRecords(reads, std::min<size_t>(request.max_bytes, kMaxFeedReplyBytes));
   ByteBuffer& chunks = pending->second.chunks;
-  for (const auto& [bucket, item] : reads) {
-    const size_t bucket_bytes = CountUnreadBytes(*bucket->state.change_log(), item->cursor);
-    const size_t share = bucket_bytes * max_bytes / std::max(unread_bytes, size_t{1});
+  for (size_t index = 0; index < reads.size(); ++index) {
+    const auto [bucket, item] = sources[index];
     const size_t offset = chunks.size();
-    const bool is_plain = AppendChunk(*bucket, *item, share + kMinChunkBytes, chunks);
+    const bool is_plain = AppendChunk(*bucket, *item, reads[index], chunks);
     AddAnswer(pending, *bucket, chunks.size() - offset, !is_plain);
   }
 }
 
-bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item, size_t max_bytes,
-                             ByteBuffer& chunks) {
+bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item,
+                             const BacklogRead& read, ByteBuffer& chunks) {
   const BucketState& state = bucket.state;
   const ChangeLog& log = *state.change_log();
   FeedChunk chunk{bucket.id, FindChunkStart(log, item.cursor)};
@@ -183,10 +178,12 @@ bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item
     chunk.loss = {item.cursor, is_beyond_end ? state.table().ToClientVersion(state.position().index)
                                              : log.header.dropped_version};
   }
-  absl::Cord bytes = log.bytes.Subcord(chunk.start.offset - log.header.start.offset, max_bytes);
+  absl::Cord bytes =
+      log.bytes.Subcord(chunk.start.offset - log.header.start.offset, read.byte_count);
   const absl::string_view flat_bytes = bytes.Flatten();
   chunk.bytes = {flat_bytes.data(), flat_bytes.size()};
   chunk.is_at_end = chunk.start.offset + bytes.size() == log.GetEnd().offset;
+  chunk.next_time_ms = read.next_time_ms;
   if (item.is_probe && chunk.is_at_end) {
     chunk.prepared_attempts.emplace();
     for (const auto& [attempt, prepared] : state.prepared_writes()) {

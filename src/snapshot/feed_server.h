@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "replication/replicator.h"
+#include "snapshot/feed_backlog.h"
 #include "snapshot/feed_messages.h"
 
 namespace pairkv {
@@ -60,8 +61,8 @@ class FeedServer {
   void DescribeNode(const FeedRequest& request, FeedReply& reply) const;
   void ReadItems(const FeedRequest& request, PendingReplies::iterator pending);
   // Returns false if the primary must confirm its epoch, because the chunk says what it lacks.
-  static bool AppendChunk(const Bucket& bucket, const FeedRequest::Item& item, size_t max_bytes,
-                          ByteBuffer& chunks);
+  static bool AppendChunk(const Bucket& bucket, const FeedRequest::Item& item,
+                          const BacklogRead& read, ByteBuffer& chunks);
   void AddAnswer(PendingReplies::iterator pending, Bucket& bucket, size_t chunk_bytes,
                  bool needs_confirmation);
   void OnCommitted(uint64_t reply_number, size_t answer_index, CommitStatus status);

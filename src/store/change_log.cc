@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "common/check.h"
 
@@ -15,8 +16,9 @@ struct RecordPrefix {
   uint64_t time_ms = 0;
 };
 
-// `remaining_bytes` follow `next`, which is the start of a record.
-RecordPrefix ReadRecordPrefix(absl::Cord::CharIterator next, size_t remaining_bytes) {
+// `remaining_bytes` follow `next`. Returns nullopt if no record can start there.
+std::optional<RecordPrefix> ParseRecordPrefix(const absl::Cord::CharIterator& next,
+                                              size_t remaining_bytes) {
   std::array<char, 4 * kMaxVarintBytes> buffer{};
   const absl::string_view chunk = absl::Cord::ChunkRemaining(next);
   std::string_view bytes(chunk.data(), chunk.size());
@@ -27,12 +29,18 @@ RecordPrefix ReadRecordPrefix(absl::Cord::CharIterator next, size_t remaining_by
   Decoder decoder(bytes);
   RecordPrefix prefix;
   decoder.Read(prefix.byte_count);
+  if (prefix.byte_count > remaining_bytes) return std::nullopt;
   prefix.byte_count += bytes.size() - decoder.remaining().size();
   ChangeKind kind{};
-  PAIRKV_CHECK(decoder.Read(kind, prefix.applied_version, prefix.time_ms) &&
-                   prefix.byte_count <= remaining_bytes,
-               "malformed change record with remaining_bytes={}", remaining_bytes);
-  return prefix;
+  const bool is_valid = decoder.Read(kind, prefix.applied_version, prefix.time_ms);
+  return is_valid && prefix.byte_count <= remaining_bytes ? std::optional(prefix) : std::nullopt;
+}
+
+RecordPrefix ReadRecordPrefix(const absl::Cord::CharIterator& next, size_t remaining_bytes) {
+  const std::optional<RecordPrefix> prefix = ParseRecordPrefix(next, remaining_bytes);
+  PAIRKV_CHECK(prefix.has_value(), "malformed change record with remaining_bytes={}",
+               remaining_bytes);
+  return prefix.value_or(RecordPrefix());
 }
 
 }  // namespace
@@ -63,6 +71,23 @@ TrimChangesEntry ChangeLog::BuildTrim(size_t byte_count) const {
 
 uint64_t ChangeLog::GetOldestTimeMs() const {
   return bytes.empty() ? 0 : ReadRecordPrefix(bytes.char_begin(), bytes.size()).time_ms;
+}
+
+ChangeScanner::ChangeScanner(const ChangeLog& log, uint64_t offset)
+    : next_(log.bytes.char_begin()), end_offset_(offset), log_end_offset_(log.GetEnd().offset) {
+  if (offset < log_end_offset_) absl::Cord::Advance(&next_, offset - log.header.start.offset);
+  Advance();
+}
+
+bool ChangeScanner::Advance() {
+  const size_t remaining_bytes = log_end_offset_ - end_offset_;
+  if (remaining_bytes == 0) return false;
+  const RecordPrefix prefix =
+      ParseRecordPrefix(next_, remaining_bytes).value_or(RecordPrefix{remaining_bytes});
+  absl::Cord::Advance(&next_, prefix.byte_count);
+  end_offset_ += prefix.byte_count;
+  time_ms_ = std::max(time_ms_, prefix.time_ms);
+  return true;
 }
 
 }  // namespace pairkv

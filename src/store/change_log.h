@@ -30,6 +30,26 @@ struct ChangeLog {
   absl::Cord bytes;  // Whole records. The encoder of an image shares their memory.
 };
 
+// Steps through the records of a ChangeLog, which must not change meanwhile.
+class ChangeScanner {
+ public:
+  // `offset` is a FeedCursor::offset within `log`. If no record begins there, the times and sizes
+  // are arbitrary.
+  ChangeScanner(const ChangeLog& log, uint64_t offset);
+
+  // These two describe the current record. At the end of the log, they stay as they are.
+  uint64_t end_offset() const { return end_offset_; }
+  uint64_t time_ms() const { return time_ms_; }  // The highest so far.
+  // Returns false at the end of the log.
+  bool Advance();
+
+ private:
+  absl::Cord::CharIterator next_;  // At `end_offset_`.
+  uint64_t end_offset_;
+  uint64_t log_end_offset_;
+  uint64_t time_ms_ = 0;
+};
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_STORE_CHANGE_LOG_H_

@@ -219,7 +219,9 @@ def check_archiver_resumes(directory: str, http_port: str) -> None:
             for key in keys:
                 cluster.connect().set(key, "x" * 100_000)
             no_failure = "\npairkv_feed_archive_write_failures_total 0"
-            wait_until(lambda: is_port_open(port) and no_failure not in fetch_path(port, "/metrics")[1])
+            wait_until(
+                lambda: is_port_open(port) and no_failure not in fetch_path(port, "/metrics")[1]
+            )
             assert fetch_path(port, "/readyz")[0] == 503
             subprocess.run(["mount", "-o", "remount,size=64m", disk], check=True)
             wait_for_position(archive)
