@@ -10,6 +10,11 @@
 #include "cluster/status_macros.h"
 
 namespace pairkv {
+namespace {
+
+constexpr size_t kIdlePollsPerSeek = 100;
+
+}  // namespace
 
 absl::StatusOr<ArchiveExtent> ReadArchiveExtent(BackupStorage& storage) {
   PAIRKV_TRY_VALUE(segments, ListSegments(storage));
@@ -54,6 +59,22 @@ absl::Status ArchiveReader::ReadEvents(FeedTimestamp until, EventVisitor visit) 
     if (location.ok() && !*location) location = SeekBlock();
     if (!location.ok() || !*location) return location.status();
     PAIRKV_TRY(VisitBlock(**location, until, visit));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status ArchiveReader::PollEvents(FeedTimestamp until, EventVisitor visit) {
+  if (polls_until_seek_ == 0) {
+    PAIRKV_TRY(ReadEvents(until, visit));
+    polls_until_seek_ = kIdlePollsPerSeek;
+  }
+  --polls_until_seek_;
+  while (position_ < until) {
+    PAIRKV_TRY_VALUE(location, FindAdjacentBlock());
+    if (!location) break;
+    polls_until_seek_ = 0;  // Stays if the visit fails within the block.
+    PAIRKV_TRY(VisitBlock(*location, until, visit));
+    polls_until_seek_ = kIdlePollsPerSeek;
   }
   return absl::OkStatus();
 }

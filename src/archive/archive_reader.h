@@ -42,6 +42,9 @@ class ArchiveReader {
   // absl::StatusCode::kDataLoss, and for one that is pruned with kOutOfRange. The next call
   // continues after that range.
   absl::Status ReadEvents(FeedTimestamp until, EventVisitor visit);
+  // As ReadEvents, for a caller that polls. Most calls do not list the directory, so it may return
+  // before the end of the archive.
+  absl::Status PollEvents(FeedTimestamp until, EventVisitor visit);
   // Does not list the directory, so it may return false although the archive has grown.
   absl::StatusOr<bool> HasAdjacentBlock();
 
@@ -63,6 +66,7 @@ class ArchiveReader {
   FeedTimestamp position_;
   FeedTimestamp next_segment_ = 0;  // These two locate the probable next block.
   uint64_t next_offset_ = 0;
+  size_t polls_until_seek_ = 0;
 };
 
 }  // namespace pairkv

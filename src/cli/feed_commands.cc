@@ -19,11 +19,10 @@ namespace {
 
 constexpr size_t kFeedOutputBytes = size_t{256} << 10U;
 constexpr int kFollowIntervalMs = 20;
-constexpr int kFollowPollsPerListing = 100;
 
 struct FeedReadFlags {
   std::string directory;
-  std::optional<uint64_t> after;
+  uint64_t after = 0;
   std::optional<std::string> since;
   std::optional<std::string> until;
   KeySelection selection;
@@ -36,7 +35,7 @@ struct FeedReadFlags {
 class FeedPrinter {
  public:
   FeedPrinter(const FeedReadFlags& flags, ArchiveReader reader)
-      : flags_(flags), reader_(reader), is_at_start_(!flags.after && !flags.since) {}
+      : flags_(flags), reader_(reader), is_at_start_(flags.after == 0 && !flags.since) {}
 
   FeedTimestamp position() const { return reader_.position(); }
 
@@ -44,33 +43,30 @@ class FeedPrinter {
   absl::Status PrintEvents(FeedTimestamp until) {
     while (true) {
       absl::Status output_status;
-      const absl::Status status = reader_.ReadEvents(until, [&](const FeedEvent& event) {
+      const auto print_event = [&](const FeedEvent& event) {
         PAIRKV_TRY(AddEvent(event));
         return output_status = output_.size() < kFeedOutputBytes ? absl::OkStatus() : Flush();
-      });
+      };
+      const absl::Status status = flags_.follows ? reader_.PollEvents(until, print_event)
+                                                 : reader_.ReadEvents(until, print_event);
       PAIRKV_TRY(output_status);
       PAIRKV_TRY(Flush());
       if (!absl::IsDataLoss(status) && !absl::IsOutOfRange(status)) return status;
       if (is_at_start_ && absl::IsOutOfRange(status)) continue;
       if (!flags_.skips_gaps) {
-        return absl::DataLossError(
-            fmt::format("{}; continue with --after {}, or print gaps as lines with --skip-gaps",
-                        std::string(status.message()), position()));
+        return absl::DataLossError(fmt::format(
+            "{}; {}, or print gaps as lines with --skip-gaps", std::string(status.message()),
+            absl::IsOutOfRange(status) ? "omit --since and --after to read from its start"
+                                       : fmt::format("continue with --after {}", position())));
       }
       fmt::print(stderr, "warning: {}\n", std::string(status.message()));
       PAIRKV_TRY(AppendEventLine({FeedEventKind::kGap, position()}, {}, output_));
     }
   }
 
-  // Returns when the archive has probably grown.
-  absl::Status WaitForBlock() {
-    for (int count = 0; count < kFollowPollsPerListing; ++count) {
-      pollfd output{.fd = STDOUT_FILENO};
-      if (poll(&output, 1, kFollowIntervalMs) > 0) return absl::CancelledError();
-      PAIRKV_TRY_VALUE(has_block, reader_.HasAdjacentBlock());
-      if (has_block) break;
-    }
-    return absl::OkStatus();
+  static absl::Status WaitForNextPoll() {
+    pollfd output{.fd = STDOUT_FILENO};
+    return poll(&output, 1, kFollowIntervalMs) > 0 ? absl::CancelledError() : absl::OkStatus();
   }
 
  private:
@@ -125,21 +121,20 @@ absl::Status PrintFeed(const FeedReadFlags& flags) {
   PAIRKV_TRY_VALUE(extent, ReadArchiveExtent(*archive));
   if (flags.after > extent.end) {
     return absl::OutOfRangeError(
-        fmt::format("--after {} is no position of {}, which ends at position {}",
-                    flags.after.value_or(0), flags.directory, extent.end));
+        fmt::format("--after {} is no position of {}, which ends at position {}", flags.after,
+                    flags.directory, extent.end));
   }
   if (!flags.follows) {
     ProgressPrinter printer(/*is_quiet=*/true);
     if (flags.until) PAIRKV_TRY(WaitForArchive(*archive, until, printer).status());
     if (!flags.until) until = extent.end;
   }
-  const FeedTimestamp start =
-      flags.since ? std::max<FeedTimestamp>(since, 1) - 1 : flags.after.value_or(extent.start);
+  const FeedTimestamp start = flags.since ? std::max<FeedTimestamp>(since, 1) - 1 : flags.after;
   FeedPrinter printer(flags, ArchiveReader(*archive, extent.cluster_id, start));
   while (true) {
     PAIRKV_TRY(printer.PrintEvents(until));
     if (!flags.follows || printer.position() >= until) return absl::OkStatus();
-    PAIRKV_TRY(printer.WaitForBlock());
+    PAIRKV_TRY(FeedPrinter::WaitForNextPoll());
   }
 }
 
@@ -171,9 +166,8 @@ void AddFeedReadCommand(CLI::App& feed, int& exit_code) {
       *feed.add_subcommand("read", "Print the transactions of an archive as JSON Lines");
   FeedReadFlags& flags = BindCommand(command, exit_code, RunFeedRead);
   command.add_option("--from,PATH", flags.directory, "The archive's directory")->required();
-  CLI::Option* after = command.add_option_function<uint64_t>(
-      "--after", [&flags](uint64_t position) { flags.after = position; },
-      "Start after the line with this position");
+  CLI::Option* after =
+      command.add_option("--after", flags.after, "Start after the line with this position");
   const auto add_time = [&](const char* name, std::optional<std::string>& time, const char* help) {
     return command
         .add_option_function<std::string>(

@@ -196,6 +196,29 @@ TEST(ArchiveFilesTest, PruningKeepsLaterEventsAndThePosition) {
   EXPECT_EQ(ReadArchiveExtent(storage)->end, writer.position().watermark);
 }
 
+TEST(ArchiveFilesTest, PollsReadNoOldHeadersAndStillReportDamage) {
+  FaultyStorage storage;
+  ArchiveWriter writer = FillArchive(storage, 100, 1000);
+  ArchiveReader reader(storage, kArchivedCluster, kFirstStart);
+  const auto poll = [&] {
+    return reader.PollEvents(UINT64_MAX, [](const FeedEvent&) { return absl::OkStatus(); });
+  };
+  ASSERT_TRUE(poll().ok());
+  storage.read_bytes = 0;
+  ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 1, "")).ok());
+  ASSERT_TRUE(poll().ok());
+  EXPECT_EQ(reader.position(), writer.position().watermark);
+  EXPECT_LT(storage.read_bytes, 1000);
+
+  std::string& bytes = storage.files.begin()->second.bytes;
+  const size_t header_offset = bytes.size();
+  ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 1, "")).ok());
+  bytes[header_offset] ^= 1;
+  absl::Status status;
+  for (int count = 0; count < 200 && status.ok(); ++count) status = poll();
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+}
+
 TEST(ArchiveFilesTest, OtherClusterIsRefused) {
   FaultyStorage storage;
   FillArchive(storage, 1, 3);
