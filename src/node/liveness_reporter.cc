@@ -20,11 +20,12 @@ void LivenessReporter::OnRoutesChanged(std::span<const BucketId> buckets) {
       monitor_.SetIncarnation(info.node, info.is_up ? info.incarnation : 0);
     }
   }
+  bucket_partners_.resize(map.bucket_count(), {kNoNode, kNoNode});
   for (const BucketId bucket : buckets) {
     const BucketPartners partners = GetPartners(map.GetRoute(bucket));
+    if (partners == bucket_partners_[bucket]) continue;
     AddSharedBuckets(partners, 1);
-    if (const auto old = bucket_partners_.extract(bucket)) AddSharedBuckets(old.mapped(), -1);
-    if (partners[0] != kNoNode) bucket_partners_[bucket] = partners;
+    AddSharedBuckets(std::exchange(bucket_partners_[bucket], partners), -1);
   }
 }
 

@@ -45,8 +45,8 @@ class LivenessReporter final : private PeerMonitor::Delegate {
   NodeContext& context_;
   PeerNetwork& peers_;
   PeerMonitor monitor_;
-  MapVersion map_version_ = 0;  // From which the monitor has the incarnations.
-  absl::btree_map<BucketId, BucketPartners> bucket_partners_;
+  MapVersion map_version_ = 0;                   // From which the monitor has the incarnations.
+  std::vector<BucketPartners> bucket_partners_;  // By bucket ID.
   absl::btree_map<NodeId, int> shared_bucket_counts_;
   absl::btree_map<NodeId, ClientReports> client_reports_;
 };

@@ -82,6 +82,9 @@ MapDelta ClusterMap::BuildDelta(MapVersion base_version) const {
   for (const NodeInfo& info : nodes_) {
     if (info.version > base_version) delta.nodes.push_back(info);
   }
+  // Each change of a route has a version of its own.
+  delta.routes.reserve(
+      std::min<uint64_t>(routes_.size(), version_ - std::min(version_, base_version)));
   for (size_t group = 0; group < group_versions_.size(); ++group) {
     if (group_versions_[group] <= base_version) continue;
     const size_t end = std::min(routes_.size(), (group + 1) * kRoutesPerGroup);

@@ -10,7 +10,11 @@
 namespace pairkv {
 namespace {
 
-constexpr Duration kSuffixCountInterval = std::chrono::milliseconds(10);
+// A count visits every bucket. It is repeated once the suffixes could have reached their lowest
+// limit at kMaxSuffixBytesPerMs, which exceeds the speed of one core.
+constexpr Duration kMinSuffixCountInterval = std::chrono::milliseconds(10);
+constexpr Duration kMaxSuffixCountInterval = std::chrono::milliseconds(500);
+constexpr size_t kMaxSuffixBytesPerMs = size_t{4} << 20U;
 constexpr size_t kQueueLimitDivisor = 16;
 constexpr uint64_t kLargeSuffixesFlag = 4;
 constexpr uint64_t kMoveBehindFlag = 8;
@@ -88,6 +92,7 @@ uint64_t MemoryLimiter::EncodeBackupState() const {
 
 void MemoryLimiter::SetBackupState(NodeId backup, uint64_t state) {
   if (backup >= backup_states_.size()) backup_states_.resize(backup + 1);
+  if ((state & ~GetBackupState(backup) & kLargeSuffixesFlag) != 0) suffix_count_time_ = {};
   backup_states_[backup] = state;
 }
 
@@ -187,7 +192,6 @@ bool MemoryLimiter::HasMoveSuffix(const Bucket& bucket) const {
 
 void MemoryLimiter::CountSuffixBytes() const {
   if (runtime_.GetTime() < suffix_count_time_) return;
-  suffix_count_time_ = runtime_.GetTime() + kSuffixCountInterval;
   suffix_bytes_ = move_suffix_bytes_ = 0;
   std::map<NodeId, size_t> bytes_by_backup;
   for (const Bucket* bucket : buckets_.ListBuckets()) {
@@ -204,12 +208,20 @@ void MemoryLimiter::CountSuffixBytes() const {
     }
   }
   full_backups_.clear();
+  const size_t lowest_limit_bytes = GetQueueLimitBytes() / 4;
+  size_t free_bytes =
+      lowest_limit_bytes - std::min(lowest_limit_bytes, suffix_bytes_ + move_suffix_bytes_);
   for (const auto& [backup, byte_count] : bytes_by_backup) {
-    if ((GetBackupState(backup) & kLargeSuffixesFlag) != 0 &&
-        byte_count * CountLogOnlyPrimaries(map_, backup) > GetQueueLimitBytes()) {
+    if ((GetBackupState(backup) & kLargeSuffixesFlag) == 0) continue;
+    free_bytes = 0;
+    if (byte_count * CountLogOnlyPrimaries(map_, backup) > GetQueueLimitBytes()) {
       full_backups_.push_back(backup);
     }
   }
+  suffix_count_time_ =
+      runtime_.GetTime() +
+      std::clamp<Duration>(std::chrono::milliseconds(free_bytes / kMaxSuffixBytesPerMs),
+                           kMinSuffixCountInterval, kMaxSuffixCountInterval);
 }
 
 bool MemoryLimiter::HasRoomForSuffixes(NodeId backup) const {

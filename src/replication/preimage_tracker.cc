@@ -126,8 +126,10 @@ size_t PreimageTracker::CountPreimageBytes(const KeyTable& table,
 
 PreimageTracker::KeySet PreimageTracker::FindUncoveredKeys(std::string_view mutations) const {
   KeySet uncovered_keys;
+  const MutationList list = DecodeMutations(mutations);
+  if (std::ranges::none_of(list, IsPartialMutation, &Mutation::type)) return uncovered_keys;
   KeySet replaced_keys;
-  for (const Mutation& mutation : DecodeMutations(mutations)) {
+  for (const Mutation& mutation : list) {
     if (ReplacesKey(mutation.type)) {
       replaced_keys.insert(mutation.key);
     } else if (IsPartialMutation(mutation.type) && !replaced_keys.contains(mutation.key) &&
