@@ -14,7 +14,8 @@ constexpr Duration kMaxWait = std::chrono::milliseconds(900);
 constexpr Duration kPlannedChangeWait = std::chrono::milliseconds(200);
 constexpr Duration kDeadlineInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxCachedReplyCount = 64;
-constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
+// About 2 ms of sending. Requests wait for a failover's delta, of which this holds 70 copies.
+constexpr size_t kMaxBytesPerIteration = size_t{2} << 20U;
 // A system call costs about as much as sending this many bytes.
 constexpr size_t kReplyOverheadBytes = size_t{4} << 10U;
 
@@ -31,6 +32,7 @@ void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& reque
   PendingRequest& pending = requests_[session_id];
   pending.base_version = request.base_version;
   pending.arrival_time = context_.runtime.GetTime();
+  if (pending.due_version) pending.due_version = context_.map.version();
   if (!request.wait_for_change || IsDue(pending)) {
     MarkDue(session_id, pending);
   } else {
@@ -39,7 +41,7 @@ void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& reque
 }
 
 void ClientMapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
-  cached_replies_.clear();
+  if (due_session_ids_.empty()) cached_replies_.clear();
   for (const BucketId bucket : changed_buckets) {
     const Route& route = context_.map.GetRoute(bucket);
     if (!context_.map.IsFailingOver(route)) continue;
@@ -66,7 +68,8 @@ void ClientMapPublisher::MarkDueRequests() {
 }
 
 void ClientMapPublisher::MarkDue(uint64_t session_id, PendingRequest& request) {
-  if (std::exchange(request.is_due, true)) return;
+  if (request.due_version) return;
+  request.due_version = context_.map.version();
   due_session_ids_.push_back(session_id);
   send_timer_.Defer();
 }
@@ -76,7 +79,7 @@ void ClientMapPublisher::SendDueReplies() {
        due_session_ids_.pop_front()) {
     const auto request = requests_.extract(due_session_ids_.front());
     if (request.empty()) continue;
-    MapReply& reply = GetReply(request.mapped().base_version);
+    MapReply& reply = GetReply(request.mapped());
     reply.node_time_ms = context_.GetNodeTimeMs();
     send_(request.key(), reply);
     byte_count += reply.packed_delta.size() + kReplyOverheadBytes;
@@ -84,8 +87,13 @@ void ClientMapPublisher::SendDueReplies() {
   if (!due_session_ids_.empty()) send_timer_.Start(Duration::zero());
 }
 
-MapReply& ClientMapPublisher::GetReply(MapVersion base_version) {
-  if (const auto cached = cached_replies_.find(base_version); cached != cached_replies_.end()) {
+MapReply& ClientMapPublisher::GetReply(const PendingRequest& request) {
+  const MapVersion base_version = request.base_version;
+  if (const auto cached = cached_replies_.find(base_version);
+      cached != cached_replies_.end() &&
+      cached->second.reply.version >=
+          std::max(request.due_version.value_or(0),
+                   std::min(failure_version_, context_.map.version()))) {
     return cached->second.reply;
   }
   if (cached_replies_.size() == kMaxCachedReplyCount) cached_replies_.clear();

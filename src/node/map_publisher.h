@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -31,7 +32,7 @@ class ClientMapPublisher {
   struct PendingRequest {
     MapVersion base_version = 0;
     Time arrival_time{};
-    bool is_due = false;
+    std::optional<MapVersion> due_version;  // The map's when the request became due.
   };
 
   struct CachedReply {
@@ -43,13 +44,15 @@ class ClientMapPublisher {
   void MarkDueRequests();
   void MarkDue(uint64_t session_id, PendingRequest& request);
   void SendDueReplies();
-  MapReply& GetReply(MapVersion base_version);
+  // The result may lack the activations since `request` became due, so that a failover is encoded
+  // and applied once.
+  MapReply& GetReply(const PendingRequest& request);
 
   NodeContext& context_;
   SendCallback send_;
   std::map<uint64_t, PendingRequest> requests_;  // By session ID.
   std::deque<uint64_t> due_session_ids_;
-  std::map<MapVersion, CachedReply> cached_replies_;  // For the current map, by base version.
+  std::map<MapVersion, CachedReply> cached_replies_;  // By base version.
   // The latest version that changed a node or started a failover. Only such a change ends a long
   // poll at once, because after any other the old primary redirects the client.
   MapVersion failure_version_ = 0;
