@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kLongPollDuration = std::chrono::seconds(1);  // See MapRequest.
 constexpr uint32_t kUnansweredRoundsBeforeSeeds = 8;
+// The routes of a node with this many primaries, and as many backups, fill one datagram.
+constexpr size_t kMaxSmallFailoverPrimaryCount = 112;
 // A client whose first link opens this soon after a seed's reply keeps the seed's map.
 constexpr Duration kMaxSeedMapAge = std::chrono::milliseconds(500);
 // A lower bound on the time to stop a cluster, restore its directories and start it.
@@ -150,8 +152,11 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
   const bool is_long_stall =
       std::min(stall_duration, now - last_long_stall_time_) >= tuning_.repeat_interval;
   const bool has_open_poll = HasOpenPolls();
-  if (!is_long_stall && (has_open_poll || now - last_poll_time_ < tuning_.overdue_age.min / 4))
+  const bool needs_second_poll = has_open_poll && NeedsSecondPoll(route);
+  if (!is_long_stall && !needs_second_poll &&
+      (has_open_poll || now - last_poll_time_ < tuning_.overdue_age.min / 4)) {
     return;
+  }
   last_poll_time_ = now;
   if (is_long_stall) {
     last_long_stall_time_ = now;
@@ -161,8 +166,13 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
 
   // A new round polls two nodes, since one may be paused too. The members come last: if one of
   // them is congested, the polls of all its clients would keep it so.
-  const bool has_other = PollNodeOutside(route, /*prefer_open=*/!has_open_poll);
-  if (!has_other || (!has_open_poll && !PollNodeOutside(route, /*prefer_open=*/true))) {
+  const bool has_other =
+      PollNodeOutside(route, /*prefer_open=*/!has_open_poll || needs_second_poll);
+  if (has_other && !has_open_poll && HasLargeFailovers() && polled_links_.size() == 1 &&
+      polled_links_[0]->is_open()) {
+    // Each poll gets the whole delta, so a ping replaces the second one.
+    polled_links_[0]->StartPinging();
+  } else if (!has_other || (!has_open_poll && !PollNodeOutside(route, /*prefer_open=*/true))) {
     if (NodeLink* backup = links_.GetLink(route.backup.node)) PollNode(*backup);
   }
   if (!has_other) {
@@ -175,6 +185,19 @@ void RouteTracker::WatchForChange(BucketId bucket, Duration stall_duration) {
       route.epoch == 0) {
     PollNextSeed();
   }
+}
+
+bool RouteTracker::HasLargeFailovers() const {
+  return shared_.map.bucket_count() > kMaxSmallFailoverPrimaryCount * shared_.map.nodes().size();
+}
+
+bool RouteTracker::NeedsSecondPoll(const Route& route) const {
+  if (polled_links_.size() != 1 || !HasLargeFailovers()) return false;
+  const NodeLink& link = *polled_links_[0];
+  const bool has_answered = link.last_receive_time() > last_poll_time_;
+  return link.node() == route.primary.node || link.node() == route.backup.node ||
+         runtime_.GetTime() - last_poll_time_ >=
+             (has_answered ? GetRequestInterval() : 2 * tuning_.overdue_age.min);
 }
 
 void RouteTracker::HandleOpenLink(NodeLink& link) {

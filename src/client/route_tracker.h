@@ -74,6 +74,9 @@ class RouteTracker {
   void PollNextSeed();
   // Returns true if no poll on `polled_links_` has been answered, lost or timed out.
   bool HasOpenPolls() const;
+  bool HasLargeFailovers() const;
+  // Returns true if only one node is polled, and may have failed too. Requires HasOpenPolls.
+  bool NeedsSecondPoll(const Route& route) const;
   void PollNode(NodeLink& link);
   // Returns false if no node outside the pair is left to poll.
   bool PollNodeOutside(const Route& route, bool prefer_open);
@@ -97,7 +100,7 @@ class RouteTracker {
   NodeId pull_node_ = kNoNode;
   MapVersion pull_version_ = 0;
 
-  std::vector<const NodeLink*> polled_links_;  // Polled since the last reply or failure.
+  std::vector<NodeLink*> polled_links_;  // Polled since the last reply or failure.
   Time last_poll_time_ = Time::min() / 2;
   Time last_long_stall_time_ = Time::min() / 2;
   uint32_t unanswered_round_count_ = 0;
