@@ -79,6 +79,7 @@ void LinkPool::UpdateEndpoints() {
     NodeLink* link = should_connect ? GetLink(info.node) : FindLink(info.node);
     if (link == nullptr) continue;
     link->SetEndpoint(info.address, info.incarnation);
+    link->DropStalledChannel(info);
     // Lost channels reopen on demand, which spreads the handshakes after a mass reset.
     if (should_connect && !link->has_failed_since_reply()) link->Connect();
   }
@@ -90,6 +91,7 @@ NodeLink* LinkPool::CreateLink(NodeId node) {
   if (node >= links_.size()) links_.resize(node + 1);
   links_[node] = std::make_unique<NodeLink>(runtime_, options_, map_, node, client_id_, handler_);
   links_[node]->SetEndpoint(info->address, info->incarnation);
+  links_[node]->DropStalledChannel(*info);
   if (requires_verification_) links_[node]->RequireVerification();
   return links_[node].get();
 }

@@ -52,12 +52,26 @@ void NodeLink::Disconnect() {
   has_credit_ = accepts_load_reports_ = false;
 }
 
+void NodeLink::DropStalledChannel(const NodeInfo& info) {
+  const bool has_record_changed = std::exchange(record_version_, info.version) != info.version;
+  if (info.is_up && !has_record_changed) return;
+  if (info.is_up) next_connect_time_ = {};
+  if (channel_ == nullptr || (is_open() && channel_->connection().GetUnacknowledgedBytes() == 0) ||
+      runtime_.GetTime() - std::max({last_receive_time_, last_fragment_time_, dial_time_}) <
+          tuning_.repeat_interval) {
+    return;
+  }
+  runtime_.counters().Increment("client_stalled_channels");
+  Disconnect();
+}
+
 void NodeLink::Connect() {
   if (channel_ != nullptr) return;
   if (const Duration delay = next_connect_time_ - runtime_.GetTime(); delay > Duration::zero()) {
     connect_timer_.Start(delay);
     return;
   }
+  dial_time_ = runtime_.GetTime();
   channel_ = Dial(relay_address_, hello_, *this);
   channel_->set_previewer(handler_);
 }

@@ -68,6 +68,9 @@ class NodeLink final : private Channel::Handler {
   void SetEndpoint(const std::string& address, Incarnation incarnation);
   // Drops the channel without a callback.
   void Disconnect();
+  // Call it with the node's record after each change of the map. While the node is down, and when
+  // it returns, drops a silent channel and its backoff, which would delay the first requests.
+  void DropStalledChannel(const NodeInfo& info);
   // Does nothing if a channel exists. After a failure the attempt is delayed.
   void Connect();
   void ConnectWithoutDelay();
@@ -125,6 +128,8 @@ class NodeLink final : private Channel::Handler {
   uint64_t node_time_ms_ = 0;
   MapVersion map_base_version_ = 0;  // Of the last MapRequest.
   Time last_receive_time_{};
+  Time dial_time_{};
+  MapVersion record_version_ = 0;  // Of the last DropStalledChannel.
   Time last_fragment_time_ = Time::min() / 2;
   Time first_ping_time_{};
   Time batch_resume_time_ = Time::min();
