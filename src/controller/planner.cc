@@ -13,6 +13,7 @@ namespace pairkv {
 namespace {
 
 constexpr uint32_t kMaxBackoffExponent = 4;
+constexpr size_t kMaxOneWayBucketCount = 32;
 
 Duration ApplyBackoff(Duration duration, uint32_t attempt_count) {
   return duration * (1U << std::min(std::max(attempt_count, 1U) - 1, kMaxBackoffExponent));
@@ -210,8 +211,17 @@ bool Planner::RepairBucket(const Pass& pass, const Route& route, bool has_timed_
   const Epoch activated_epoch = state_.GetActivatedEpoch(route.bucket);
   SourceList sources = ListSources(route, activated_epoch, view);
   if (sources.empty() && activated_epoch == 0 && pass.can_place) {
-    const auto pair = ChooseInitialPair(graph_, view, pass.partner_count);
+    auto pair = ChooseInitialPair(graph_, view, pass.partner_count);
     if (!pair) return false;
+    // The members of a pair take turns as the primary. Otherwise a failed node's primaries would
+    // all go to half of its partners, and the other half would await no answer from it. With only a
+    // few buckets in each pair, that would unbalance the primaries instead.
+    if (const size_t count = graph_.GetSharedCount(pair->first, pair->second);
+        count > kMaxOneWayBucketCount && count % 2 == 1) {
+      const BucketId last = *graph_.GetVertex(pair->first).partners.at(pair->second).rbegin();
+      if (state_.map().GetRoute(last).primary.node == pair->first)
+        std::swap(pair->first, pair->second);
+    }
     StartEpoch(pass, route, {pair->first, Origin::kNew}, pair->second, pair->first, progress);
     return true;
   }
