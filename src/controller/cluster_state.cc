@@ -12,6 +12,9 @@ namespace {
 // A route takes at most 100 bytes, a NodeRecord 250 and a NodeInfo 605, so changes and one
 // checkpoint chunk together stay below the 1 MiB limit of a swap.
 constexpr size_t kMaxChangedRouteCount = 4096;
+// A packed route takes at most 45 bytes. A second swap would delay the rest of a failover, and make
+// each client fetch another delta.
+constexpr size_t kMaxPackedRouteCount = 8192;
 constexpr size_t kMaxChangedRecordCount = 768;
 constexpr size_t kMaxChangedNodeInfoCount = 192;
 constexpr size_t kRoutesPerChunk = 2048;
@@ -84,7 +87,9 @@ void ClusterState::SetClusterId(ClusterId cluster_id) {
 }
 
 bool ClusterState::HasRoomForRoute() const {
-  return changed_buckets_.size() < kMaxChangedRouteCount;
+  return changed_buckets_.size() < (format_.active_version >= kVersion5FormatVersion
+                                        ? kMaxPackedRouteCount
+                                        : kMaxChangedRouteCount);
 }
 
 bool ClusterState::HasRoomForNode() const {

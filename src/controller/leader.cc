@@ -44,6 +44,7 @@ Leader::Leader(Runtime& runtime, StateLog& log, SessionServer& sessions,
 }
 
 void Leader::OnMembershipChange() {
+  ReleaseImageReports();
   planner_.RequestFullScan();
   batch_timer_.Defer();
 }
@@ -73,7 +74,21 @@ std::vector<NodeId> Leader::ListPartners(NodeId node) const {
 }
 
 void Leader::OnBucketReport(const Member& sender, const control::BucketReport& report) {
+  if (report.kind() == control::BucketReport::IMAGE_INSTALLED && image_timer_.is_running()) {
+    held_image_reports_.emplace_back(sender, report);
+    return;
+  }
+  if (report.kind() == control::BucketReport::IMAGE_INSTALLED) image_timer_.Start(kBatchInterval);
   planner_.AddReport(sender, report);
+  batch_timer_.Defer();
+}
+
+void Leader::ReleaseImageReports() {
+  if (held_image_reports_.empty()) return;
+  for (const auto& [sender, report] : std::exchange(held_image_reports_, {})) {
+    planner_.AddReport(sender, report);
+  }
+  image_timer_.Start(kBatchInterval);
   batch_timer_.Defer();
 }
 

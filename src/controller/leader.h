@@ -43,6 +43,7 @@ class Leader final : private Membership::Delegate {
   void RunWhenStored(Callback callback) override;
 
   ClusterStatus SummarizeState(const ClusterState& state) const;
+  void ReleaseImageReports();
   void RunBatch();
   void UpdateState();
   void RunCommands();
@@ -66,6 +67,10 @@ class Leader final : private Membership::Delegate {
   std::vector<Callback> stored_callbacks_;
   std::optional<Time> inventory_request_time_;
   Time next_limit_time_{};  // Of the next ComputeGrowthLimits.
+  // No request waits for these reports, so they cause one swap in each period of `image_timer_`.
+  // A change of the membership releases them, so that none outlives its sender's process.
+  std::vector<std::pair<Member, control::BucketReport>> held_image_reports_;
+  Timer image_timer_{runtime_, [this] { ReleaseImageReports(); }};
   Timer batch_timer_;
   Timer periodic_timer_;
   Membership membership_;
