@@ -148,6 +148,7 @@ bool ClientSessions::Session::AdmitByQueueDelay(const Request& request) {
   if (request.kind == RequestKind::kFinish) return true;
   Runtime& runtime = owner_.context_.runtime;
   const Duration queue_delay = runtime.GetInputDelay();
+  owner_.context_.copy_pacer.RecordRequest(runtime.GetTime(), queue_delay);
   owner_.admission_.RecordRequest(runtime.GetTime(), queue_delay, load_);
   if (owner_.admission_.rate() == 0) [[likely]] {
     return true;

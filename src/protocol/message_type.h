@@ -35,6 +35,7 @@ enum class MessageType : uint8_t {
   kBackupRestarted = 26,
   kSuffixChunk = 27,
   kReceipt = 51,
+  kCopyPause = 58,
   // replication/peer_network.cc
   kMergeRequest = 28,
   kMergeReply = 29,

@@ -76,6 +76,7 @@ void CopyReceiver::OnDurable() {
 
 bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Source& source = sources_.at(channel.peer_node());
+  PaceSource(source, payload.size());
   if (type == MessageType::kImageChunk) {
     return DecodeAndHandle<ImageChunk>(
         payload, [&](const ImageChunk& chunk) { return OnImageChunk(source, chunk); });
@@ -101,6 +102,19 @@ bool CopyReceiver::OnMessage(Channel& channel, MessageType type, std::string_vie
   if (source.copies.size() == 1) return InstallCopies(source);
   source.channel->connection().SetReadingPaused(true);
   return true;
+}
+
+void CopyReceiver::PaceSource(Source& source, size_t byte_count) {
+  const Time now = context_.runtime.GetTime();
+  resume_time_ = context_.copy_pacer.ChargeBytes(now, resume_time_, byte_count);
+  if (context_.cluster_format_version < kVersion5FormatVersion ||
+      resume_time_ - std::max(now, source.resume_time) <
+          context_.tuning.replication.min_poll_interval) {
+    return;
+  }
+  source.resume_time = resume_time_;
+  context_.CountEvent("copy_pauses_sent");
+  source.channel->Send(CopyPause{static_cast<uint32_t>((resume_time_ - now).count())});
 }
 
 bool CopyReceiver::HasRoomForCopy(const ReceivedCopy& copy) const {

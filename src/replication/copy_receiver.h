@@ -40,11 +40,14 @@ class CopyReceiver final : private Channel::Handler {
     std::deque<ReceivedCopy> copies;
     bool is_staging = false;
     std::deque<Pending<CopyResult>> results;
+    Time resume_time{};  // Of the last CopyPause.
   };
 
   bool OnMessage(Channel& channel, MessageType type, std::string_view payload) override;
   void OnClose(Channel& channel, const absl::Status& reason) override;
 
+  // Tells `source` to pause if this node's requests need the CPU time of `byte_count` bytes.
+  void PaceSource(Source& source, size_t byte_count);
   bool OnImageChunk(Source& source, const ImageChunk& chunk);
   bool HasRoomForCopy(const ReceivedCopy& copy) const;
   size_t CountPendingImageBytes() const;
@@ -64,6 +67,7 @@ class CopyReceiver final : private Channel::Handler {
   std::map<NodeId, Source> sources_;
   std::deque<Pending<std::pair<NodeId, CopyResult>>> peer_results_;
   std::deque<Pending<BucketEpoch>> complete_copies_;
+  Time resume_time_{};  // See CopyPacer. It covers the bytes of all sources.
   Timer early_image_timer_;
 };
 

@@ -10,8 +10,10 @@ namespace {
 constexpr size_t kChunkBytes = size_t{32} << 10U;
 // Encoding stops for one loop iteration after this much, so that requests are served in between.
 constexpr size_t kMaxBytesPerIteration = size_t{256} << 10U;
-// One chunk is on the link while the other's acknowledgement returns. Also the size of a move's
-// burst.
+constexpr size_t kMaxBackgroundBytesPerIteration = 2 * kChunkBytes;
+constexpr size_t kMaxBurstBytes = size_t{2} << 20U;
+// One chunk is on the link while the other's acknowledgement returns. Also the least size of a
+// move's burst.
 constexpr size_t kMinNetworkWindowBytes = 4 * kChunkBytes;
 // While requests wait for a copy. Keeps the link busy while round trips vary between 3 and 20 ms.
 constexpr size_t kMinUrgentWindowBytes = size_t{1} << 20U;
@@ -58,6 +60,7 @@ CopyTransport::CopyTransport(NodeContext& context, Delegate& delegate)
       delegate_(delegate),
       network_window_(kMinNetworkWindowBytes, context.tuning.replication.min_poll_interval),
       copy_window_(kMinCopyWindowBytes, context.tuning.replication.copy_queue_delay),
+      burst_bytes_(kMinNetworkWindowBytes),
       send_timer_(context.runtime, [this] { SendWithinWindows(); }) {}
 
 void CopyTransport::Enqueue(NodeId target, const CopyTicket& ticket) {
@@ -79,10 +82,16 @@ void CopyTransport::Cancel(NodeId target, const CopyTicket& ticket) {
 
 bool CopyTransport::OnMessage(Channel& channel, MessageType type, std::string_view payload) {
   Target& target = targets_[channel.peer_node()];
+  if (type == CopyPause::kType) {
+    return DecodeAndHandle<CopyPause>(payload, [&](const CopyPause& pause) {
+      target.resume_time = context_.runtime.GetTime() + Duration(pause.duration_us);
+    });
+  }
   return type == MessageType::kCopyResult && !target.unanswered.empty() &&
          DecodeAndHandle<CopyResult>(payload, [&](const CopyResult& result) {
            target.unanswered.CompleteOldest(copy_window_, context_.runtime.GetTime());
            target.is_staged.pop_front();
+           has_burst_result_ = true;
            RequestSend();
            delegate_.OnCopyResult(result);
          });
@@ -131,10 +140,14 @@ void CopyTransport::SendWithinWindows() {
     const size_t byte_count = SendNextPart(*target);
     sent_bytes += byte_count;
     if (pace == CopyPriority::kMove) {
+      if (std::cmp_equal(burst_budget_bytes_, burst_bytes_)) has_burst_result_ = false;
       burst_budget_bytes_ -= static_cast<int64_t>(byte_count);
       last_move_send_time_ = context_.runtime.GetTime();
     }
-    if (pace >= CopyPriority::kBaseImage && sent_bytes >= kChunkBytes) break;
+    if (pace < CopyPriority::kBaseImage) continue;
+    resume_time_ =
+        context_.copy_pacer.ChargeBytes(context_.runtime.GetTime(), resume_time_, byte_count);
+    if (sent_bytes >= kMaxBackgroundBytesPerIteration) break;
   }
   context_.agent.SetCopyQueueDelay(MeasureLoad().drain_duration);
   ScheduleNextAttempt(sent_bytes > 0);
@@ -159,13 +172,19 @@ void CopyTransport::RenewBurstBudget() {
   if (!next_burst_time_) {
     if (MeasureLoad().is_awaiting_target) return;
     const ReplicationTuning& tuning = context_.tuning.replication;
-    const auto pause = tuning.move_pause_factor * (now - last_move_send_time_);
+    const Duration duration = now - last_move_send_time_;
+    // Only a result shows that the target's loop and disk have kept up.
+    const bool is_prompt =
+        has_burst_result_ && duration <= network_window_.min_delay() + tuning.prompt_burst_delay;
+    burst_bytes_ = std::clamp(is_prompt ? 2 * burst_bytes_ : burst_bytes_ / 2,
+                              kMinNetworkWindowBytes, kMaxBurstBytes);
+    const auto pause = (is_prompt ? 0 : tuning.move_pause_factor) * duration;
     next_burst_time_ =
         now + std::min(std::chrono::duration_cast<Duration>(pause), tuning.retry_interval);
   }
   if (now < *next_burst_time_) return;
   next_burst_time_.reset();
-  burst_budget_bytes_ = kMinNetworkWindowBytes;
+  burst_budget_bytes_ = static_cast<int64_t>(burst_bytes_);
 }
 
 CopyTransport::Target* CopyTransport::ChooseTarget() {
@@ -177,7 +196,9 @@ CopyTransport::Target* CopyTransport::ChooseTarget() {
     if (!target.stream && target.queue.begin()->priority == CopyPriority::kShortSuffix)
       return &target;
     const CopyPriority pace = ChoosePace(target);
-    if ((pace == CopyPriority::kMove && burst_budget_bytes_ <= 0) ||
+    const bool is_paused = pace >= CopyPriority::kBaseImage &&
+                           context_.runtime.GetTime() < std::max(resume_time_, target.resume_time);
+    if (is_paused || (pace == CopyPriority::kMove && burst_budget_bytes_ <= 0) ||
         !FitsWindows(total_load, target))
       continue;
     // Finishing an image comes before starting another, which minimizes the mean wait.

@@ -35,7 +35,8 @@ struct CopyTicket {
 // Two windows apply over all targets: one to the bytes that their hosts have not acknowledged,
 // which queue in the network, and one to the copies that they have not answered, which also queue
 // for their loops and disks. Copies that no request waits for use a part of the first window, and
-// moves only a fraction of the time.
+// the CPU time that the requests of both nodes leave. Moves use only a fraction of the time while
+// they meet a queue.
 class CopyTransport final : private Channel::Handler {
  public:
   struct Content {
@@ -87,7 +88,8 @@ class CopyTransport final : private Channel::Handler {
     std::unique_ptr<Channel> channel;
     Incarnation incarnation = 0;  // Of the process that `channel` leads to.
     Time next_dial_time = Time::min();
-    std::optional<Stream> stream;  // The copy that is partly sent.
+    Time resume_time = Time::min();  // Of its background copies; see CopyPause.
+    std::optional<Stream> stream;    // The copy that is partly sent.
     FlightQueue unacknowledged;
     size_t window_growth_bytes = 0;  // Of the slow start on `channel`.
     Duration last_ack_interval{};
@@ -146,7 +148,10 @@ class CopyTransport final : private Channel::Handler {
   std::map<NodeId, Target> targets_;
   DelayWindow network_window_;
   DelayWindow copy_window_;
+  Time resume_time_ = Time::min();  // Of all background copies; see CopyPacer.
+  size_t burst_bytes_;
   int64_t burst_budget_bytes_ = 0;  // What is left of the current burst.
+  bool has_burst_result_ = false;   // A copy has been answered since its start.
   Time last_move_send_time_{};
   std::optional<Time> next_burst_time_ = Time::min();  // Unknown until the last burst is complete.
   Timer send_timer_;

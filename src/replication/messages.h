@@ -123,6 +123,14 @@ struct CopyResult {
   PAIRKV_FIELDS(copy_id, bucket, code)
 };
 
+// From a target whose requests queue, since format 5. The source pauses the copies that no request
+// waits for.
+struct CopyPause {
+  static constexpr MessageType kType = MessageType::kCopyPause;
+  uint32_t duration_us = 0;
+  PAIRKV_FIELDS(duration_us)
+};
+
 }  // namespace pairkv
 
 #endif  // PAIRKV_REPLICATION_MESSAGES_H_

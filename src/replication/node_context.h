@@ -6,6 +6,7 @@
 
 #include "agent/control_agent.h"
 #include "common/format_version.h"
+#include "policy/copy_pacer.h"
 #include "policy/tuning.h"
 #include "protocol/channel.h"
 #include "protocol/incarnation_tags.h"
@@ -31,6 +32,7 @@ struct NodeContext {
   uint32_t cluster_format_version = kMinWritableFormatVersion;
   // When the last cut of a backup released the commits; Time::max() while one holds them.
   Time cut_release_time = Time::min();
+  CopyPacer copy_pacer{tuning.replication};
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {
