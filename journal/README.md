@@ -22,6 +22,7 @@ the present.
 - [view-change](view-change.md): replacing a member when two copies give no majority
 - [log-only-failover](log-only-failover.md): serving before the new backup has the bucket's image
 - [early-epochs](early-epochs.md): serving before the activation is stored
+- [busy-failover](busy-failover.md): what a failover, its repair and the return cost busy nodes and their clients
 - [failover-bytes](failover-bytes.md): a failover of thousands of buckets on busy nodes
 - [failover-review](failover-review.md): five faults that a review of that failover found, and a search for more
 - [resuming-requests](resuming-requests.md): why a trade stayed slow after its failover had ended

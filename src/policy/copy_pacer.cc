@@ -16,7 +16,8 @@ constexpr Duration kMaxTotalPause = std::chrono::milliseconds(400);
 }  // namespace
 
 void CopyPacer::StartInterval(Time now) {
-  mean_delay_ = std::exchange(delay_sum_, {}) / std::max<int64_t>(std::exchange(request_count_, 0), 1);
+  mean_delay_ =
+      std::exchange(delay_sum_, {}) / std::max<int64_t>(std::exchange(request_count_, 0), 1);
   if (!HasRequests(now)) mean_delay_ = {};
   interval_end_time_ = now + kDelayInterval;
 }
@@ -27,10 +28,10 @@ bool CopyPacer::HasRequests(Time now) const {
 }
 
 Time CopyPacer::ChargeBytes(Time now, Time resume_time, size_t byte_count) const {
-  const Duration excess_delay =
-      HasRequests(now) ? std::clamp(mean_delay_ - tuning_.tolerated_request_delay, Duration::zero(),
-                                tuning_.max_chunk_pause)
-                   : Duration::zero();
+  const Duration excess_delay = HasRequests(now)
+                                    ? std::clamp(mean_delay_ - tuning_.tolerated_request_delay,
+                                                 Duration::zero(), tuning_.max_chunk_pause)
+                                    : Duration::zero();
   return std::min(
       std::max(now, resume_time) + excess_delay * static_cast<int64_t>(byte_count) / kBytesPerPause,
       now + kMaxTotalPause);
