@@ -1,5 +1,7 @@
 #include "bench/worker_pool.h"
 
+#include <sched.h>
+
 #include <future>
 
 #include "bench/key_space.h"
@@ -10,6 +12,22 @@ namespace {
 
 // Limits the full maps that one thread requests at once.
 constexpr size_t kMaxConnectingCount = 8;
+
+// With more threads than cores, nearly every wakeup would move a thread to a core that has none of
+// its data. Two cores for each still let an idle one take a waiting thread.
+void RestrictToCorePair(size_t thread_index, size_t thread_count) {
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof(cores), &cores) != 0) return;
+  const auto core_count = static_cast<size_t>(CPU_COUNT(&cores));
+  const size_t pair_count = core_count / 2;
+  if (thread_count < 2 * core_count || pair_count < 2) return;
+  for (size_t core = 0, core_index = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && core_index++ / 2 % pair_count != thread_index % pair_count) {
+      CPU_CLR(core, &cores);
+    }
+  }
+  sched_setaffinity(0, sizeof(cores), &cores);
+}
 
 void ConnectBackends(Worker& worker, size_t client_count,
                      const WorkerPool::BackendFactory& create_backend,
@@ -36,7 +54,8 @@ absl::StatusOr<std::unique_ptr<WorkerPool>> WorkerPool::Create(
     Worker& worker = *pool->workers_.emplace_back(std::make_unique<Worker>());
     worker.index = index;
     worker.loop = *std::move(loop);
-    worker.thread = std::thread([&worker] {
+    worker.thread = std::thread([&worker, thread_count] {
+      RestrictToCorePair(worker.index, thread_count);
       worker.loop->Run();
       worker.backends.clear();
     });
