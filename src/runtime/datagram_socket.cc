@@ -181,8 +181,7 @@ void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::span<
   }
 }
 
-bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token,
-                                    std::span<char> segment) {
+bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token, std::span<char> segment) {
   ReceivedSegment& last = received_segments_.back();
   if (last.token != token || *last.source != source) return false;
   const SegmentHeader last_header = ReadSegmentHeader(last.bytes.data());

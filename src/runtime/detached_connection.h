@@ -8,7 +8,6 @@
 
 #include "common/byte_buffer.h"
 #include "runtime/file_descriptor.h"
-#include "runtime/tls_record_layer.h"
 
 namespace pairkv {
 
@@ -16,8 +15,7 @@ struct DetachedConnection {
   FileDescriptor socket;
   ByteBuffer socket_input;  // Read from `socket`, and not consumed.
   std::unique_ptr<SSL, decltype(&SSL_free)> tls_session{nullptr, &SSL_free};
-  TlsRecordLayer tls_record_layer;  // If started, there is no `tls_session`.
-  ByteBuffer decrypted_input;       // Precedes `socket_input`.
+  ByteBuffer decrypted_input;  // Precedes `socket_input`.
 };
 
 }  // namespace pairkv

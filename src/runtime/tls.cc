@@ -14,9 +14,9 @@ namespace {
 constexpr size_t kMaxUpgradedInputBytes = size_t{32} << 20U;
 // OpenSSL allocates the announced size of a ClientHello at once.
 constexpr size_t kMaxClientHelloBytes = size_t{16} << 10U;
-// About the part of a TCP connection that its output needs.
-constexpr size_t kTransportBytes = sizeof(BufferedConnection) + 2 * kCacheLineBytes;
 constexpr size_t kClientHelloPrefixBytes = SSL3_RT_HEADER_LENGTH + SSL3_HM_HEADER_LENGTH;
+// Each costs a key derivation and yields no plaintext. A peer needs one in millions of records.
+constexpr size_t kMaxKeyUpdatesPerRead = 16;
 
 // Returns the size that the first kClientHelloPrefixBytes of `input` announce, or 0 if they start
 // no handshake record.
@@ -92,25 +92,17 @@ class TlsConnection final : public BufferedConnection,
   TlsConnection(ConnectionContext& connections, std::unique_ptr<Connection> transport,
                 DetachedConnection& detached)
       : TlsConnection(connections, nullptr, std::move(transport), nullptr) {
-    has_finished_handshake_ = true;
-    record_layer_ = std::move(detached.tls_record_layer);
     session_ = std::move(detached.tls_session);
-    if (session_ != nullptr) {
-      BIO_set_data(SSL_get_rbio(session_.get()), this);
-      SSL_set_msg_callback_arg(session_.get(), this);
-    }
+    BIO_set_data(SSL_get_rbio(session_.get()), this);
+    SSL_set_msg_callback_arg(session_.get(), this);
     if (!detached.decrypted_input.empty()) QueueInput(detached.decrypted_input.view());
   }
 
   ~TlsConnection() override {
     if (!IsEstablished()) return;
     EncryptOutput(output().size());
-    SendCloseNotify();
-  }
-
-  static void RecordSecret(const SSL* session, const char* line) {
-    auto* self = static_cast<TlsConnection*>(BIO_get_data(SSL_get_rbio(session)));
-    self->record_layer_.RecordSecret(session, line);
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
   }
 
   size_t GetUnsentBytes() const override {
@@ -123,7 +115,8 @@ class TlsConnection final : public BufferedConnection,
   // The transport ends its stream once it has sent the alert close_notify.
   void ShutDownOutput() override {
     if (!IsEstablished()) return transport_->ShutDownOutput();
-    SendCloseNotify();
+    SSL_shutdown(session_.get());
+    ERR_clear_error();
     is_sending_close_notify_ = true;
     transport_->NotifyWhenDrained();
   }
@@ -132,7 +125,6 @@ class TlsConnection final : public BufferedConnection,
     std::shared_ptr<DetachedConnection> detached = transport_->Detach();
     if (detached == nullptr) return nullptr;
     detached->tls_session = std::move(session_);
-    detached->tls_record_layer = std::exchange(record_layer_, TlsRecordLayer());
     detached->decrypted_input = TakeQueuedInput();
     return detached;
   }
@@ -204,14 +196,7 @@ class TlsConnection final : public BufferedConnection,
   }
 
   bool IsEstablished() const {
-    return !has_failed() && (record_layer_.is_started() ||
-                             (session_ != nullptr && SSL_is_init_finished(session_.get()) == 1));
-  }
-
-  void SendCloseNotify() {
-    if (record_layer_.is_started()) return record_layer_.EncryptAlert(transport_->GetOutput());
-    SSL_shutdown(session_.get());
-    ERR_clear_error();
+    return !has_failed() && session_ != nullptr && SSL_is_init_finished(session_.get()) == 1;
   }
 
   // Fails the connection if it returns false.
@@ -232,7 +217,6 @@ class TlsConnection final : public BufferedConnection,
 
   static void CountKeyUpdate(int is_sent, int /*version*/, int content_type, const void* message,
                              size_t byte_count, SSL* /*session*/, void* connection) {
-    constexpr size_t kMaxKeyUpdatesPerRead = TlsRecordLayer::kMaxKeyUpdatesPerRead;
     auto* self = static_cast<TlsConnection*>(connection);
     if (is_sent == 0 && content_type == SSL3_RT_HANDSHAKE && byte_count > 0 &&
         *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE &&
@@ -301,24 +285,19 @@ class TlsConnection final : public BufferedConnection,
   void EncryptOutput(size_t byte_count) {
     if (!IsEstablished() || byte_count == 0) return;
     const bool is_urgent = std::exchange(non_urgent_bytes_, 0) != output().size();
-    ByteBuffer& records = transport_->GetOutput();
-    const size_t previous_bytes = records.size();
-    if (record_layer_.is_started()) {
-      record_layer_.EncryptData(output().view().substr(0, byte_count), records);
-    } else {
-      ClearOpenSslErrors();
-      if (SSL_write_ex(session_.get(), output().data(), byte_count, &byte_count) != 1) {
-        return FailWithTlsError();
-      }
+    const size_t previous_bytes = transport_->GetUnsentBytes();
+    ClearOpenSslErrors();
+    if (SSL_write_ex(session_.get(), output().data(), byte_count, &byte_count) != 1) {
+      return FailWithTlsError();
     }
-    if (!is_urgent) transport_->AllowLateRetransmission(records.size() - previous_bytes);
+    if (!is_urgent) {
+      transport_->AllowLateRetransmission(transport_->GetUnsentBytes() - previous_bytes);
+    }
     ConsumeOutput(byte_count);
     if (!output().empty()) RequestFlush();
   }
 
   void Flush() override { EncryptOutput(std::min(output().size(), kMaxFlushBytes)); }
-
-  void PrefetchForFlush() const override { PrefetchBytes(transport_.get(), kTransportBytes); }
 
   void SetInputBlocked(bool blocked) override { transport_->SetReadingPaused(blocked); }
 
@@ -326,72 +305,35 @@ class TlsConnection final : public BufferedConnection,
     if (transport_->GetUnsentBytes() > 0) transport_->NotifyWhenDrained();
   }
 
-  // Only the next record of the stream is authentic, so decrypting it early changes nothing.
-  InputPreviewer* PreviewData(std::string_view input) override {
-    if (!record_layer_.is_started() || previewed_record_bytes_ > 0 || has_failed()) return nullptr;
-    FlushQueue& flush_queue = context().flush_queue;
-    flush_queue.LendStorage(previewed_plaintext_);
-    if (!record_layer_.TryDecryptData(input, previewed_plaintext_)) {
-      flush_queue.ReclaimStorage(previewed_plaintext_);
-      return nullptr;
-    }
-    previewed_record_bytes_ = input.size();
-    return PreviewInput(previewed_plaintext_.view());
-  }
-
   size_t OnData(std::string_view input) override {
     if (has_failed()) return input.size();
-    if (session_ == nullptr && !record_layer_.is_started() && !StartServerHandshake(input))
-      return 0;
-    ciphertext_ = input.substr(0, HoldUpgradedInput(input));
-    const size_t skipped_bytes = std::min(previewed_record_bytes_, ciphertext_.size());
-    ciphertext_.remove_prefix(skipped_bytes);
-    if ((previewed_record_bytes_ -= skipped_bytes) > 0) return input.size();
-    FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
-    ByteBuffer plaintext = std::move(previewed_plaintext_);
-    flush_queue.LendStorage(plaintext);
-    if (session_ != nullptr) ReadFromSession(plaintext);
-    if (record_layer_.is_started() && !ciphertext_.empty()) DecryptRecords(plaintext);
-    ciphertext_ = {};
-    if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
-    if (!plaintext.empty()) DeliverInput(plaintext.view());
-    flush_queue.ReclaimStorage(plaintext);
-    return input.size();
-  }
-
-  // Consumes `ciphertext_`, but only up to the end of a handshake after which record_layer_ starts.
-  void ReadFromSession(ByteBuffer& plaintext) {
+    if (session_ == nullptr && !StartServerHandshake(input)) return 0;
     key_update_count_ = 0;
+    ciphertext_ = input.substr(0, HoldUpgradedInput(input));
+    FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
+    ByteBuffer plaintext;
+    flush_queue.LendStorage(plaintext);
+    plaintext.Reserve(input.size() + SSL3_RT_MAX_PLAIN_LENGTH);
     ClearOpenSslErrors();
-    int result = 1;
-    if (!has_finished_handshake_) {
-      result = SSL_do_handshake(session_.get());
-      has_finished_handshake_ = result == 1;
-      EndAdmission();
-      if (result == 1 && record_layer_.TryStart(session_.get())) return session_.reset();
-    }
+    int result = 0;
     // OpenSSL does not read ahead, and each call has room for a whole record.
-    plaintext.Reserve(ciphertext_.size() + SSL3_RT_MAX_PLAIN_LENGTH);
-    while (result > 0 && !ciphertext_.empty()) {
+    do {
       result = SSL_read(session_.get(), plaintext.Reserve(SSL3_RT_MAX_PLAIN_LENGTH),
                         SSL3_RT_MAX_PLAIN_LENGTH);
       plaintext.Commit(static_cast<size_t>(std::max(result, 0)));
-    }
+    } while (result > 0 && !ciphertext_.empty());
+    ciphertext_ = {};
+    EndAdmission();
     const int error = result > 0 ? SSL_ERROR_WANT_READ : SSL_get_error(session_.get(), result);
     if (error == SSL_ERROR_ZERO_RETURN && IsEstablished()) {
       EndInput();
     } else if (error != SSL_ERROR_WANT_READ) {
       FailWithTlsError();
     }
-  }
-
-  void DecryptRecords(ByteBuffer& plaintext) {
-    plaintext.Reserve(ciphertext_.size());
-    const absl::Status status = record_layer_.DecryptRecords(ciphertext_, plaintext);
-    if (status.ok()) return;
-    if (absl::IsOutOfRange(status)) return EndInput();
-    record_layer_.EncryptAlert(transport_->GetOutput());
-    FailWithMessage(std::string(status.message()));
+    if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
+    if (!plaintext.empty()) DeliverInput(plaintext.view());
+    flush_queue.ReclaimStorage(plaintext);
+    return input.size();
   }
 
   // Keeps the part of `input` that the remote end sent after its UpgradeOutput, which the transport
@@ -421,19 +363,13 @@ class TlsConnection final : public BufferedConnection,
 
   std::unique_ptr<Connection> transport_;
   SSL_CTX* ssl_context_;
-  // An accepted connection has none before its first input, and none has one after the start of
-  // record_layer_.
+  // An accepted connection has none before its first input.
   std::unique_ptr<SSL, decltype(&SSL_free)> session_{nullptr, &SSL_free};
-  TlsRecordLayer record_layer_;
-  std::string_view ciphertext_;  // The input that has not been read yet.
-  // PreviewData has decrypted a record, of which this many bytes have not reached OnData.
-  size_t previewed_record_bytes_ = 0;
-  ByteBuffer previewed_plaintext_;
+  std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
   RecordScanner record_scanner_;
   ByteBuffer upgraded_input_;
-  size_t non_urgent_bytes_ = 0;          // Of output().
-  size_t key_update_count_ = 0;          // In the current OnData.
-  bool has_finished_handshake_ = false;  // A key update makes OpenSSL report another one.
+  size_t non_urgent_bytes_ = 0;  // Of output().
+  size_t key_update_count_ = 0;  // In the current OnData.
   bool is_awaiting_authentication_ = false;
   bool needs_admission_ = false;
   bool is_sending_close_notify_ = false;
@@ -464,8 +400,7 @@ absl::StatusOr<TlsLayer> TlsLayer::Create(const TlsOptions& options) {
   SSL_CTX_set_options(context, SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
-  SSL_CTX_set_num_tickets(context, 0);  // A ticket would take the nonce of the first record.
-  SSL_CTX_set_keylog_callback(context, &TlsConnection::RecordSecret);
+  SSL_CTX_set_num_tickets(context, 0);
   if (layer.encrypts_outgoing_ && SSL_CTX_load_verify_file(context, options.ca_file.c_str()) != 1) {
     return MakeTlsFileError("CA file", options.ca_file);
   }
@@ -490,7 +425,7 @@ std::unique_ptr<Connection> TlsLayer::WrapOutgoing(ConnectionContext& connection
 std::unique_ptr<Connection> TlsLayer::WrapAttached(ConnectionContext& connections,
                                                    std::unique_ptr<Connection> transport,
                                                    DetachedConnection& detached) {
-  if (detached.tls_session == nullptr && !detached.tls_record_layer.is_started()) return transport;
+  if (detached.tls_session == nullptr) return transport;
   return std::make_unique<TlsConnection>(connections, std::move(transport), detached);
 }
 
