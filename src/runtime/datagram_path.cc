@@ -80,13 +80,14 @@ void DatagramPath::PrefetchState() const {
   stream_.PrefetchBuffer();
 }
 
-InputPreviewer* DatagramPath::PreviewDatagram(std::string_view segment) {
+InputPreviewer* DatagramPath::PreviewDatagram(const SocketAddress& source,
+                                              std::string_view segment) {
   const std::string_view bytes = stream_.PeekDatagram(segment);
-  return bytes.empty() || remote_token_ == 0 ? nullptr : owner_.PreviewDatagramInput(bytes);
+  return bytes.empty() || !AcceptsSource(source) ? nullptr : owner_.PreviewDatagramInput(bytes);
 }
 
 void DatagramPath::OnDatagram(const SocketAddress& source, std::string_view segment) {
-  if (!is_receive_enabled_ || remote_token_ == 0 || !source.HasSameHost(remote_)) return;
+  if (!AcceptsSource(source)) return;
   if (pacer_ == nullptr || source.GetPort() != remote_.GetPort()) {
     remote_.SetPort(source.GetPort());  // A NAT may change it at any time.
     pacer_ = sockets_.GetPacer(socket_.address(), remote_);

@@ -64,7 +64,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
 
  private:
   void PrefetchState() const override;
-  InputPreviewer* PreviewDatagram(std::string_view segment) override;
+  InputPreviewer* PreviewDatagram(const SocketAddress& source, std::string_view segment) override;
   void OnDatagram(const SocketAddress& source, std::string_view segment) override;
   void SendDatagram(const SegmentHeader& header, std::string_view payload) override;
   bool CanReachRemote() const override { return remote_token_ != 0 && remote_.GetPort() != 0; }
@@ -76,6 +76,9 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   PacketPacer& GetPacer() override { return *pacer_; }
   int64_t GetSharingStreamCount() const override { return pacer_.use_count(); }
 
+  bool AcceptsSource(const SocketAddress& source) const {
+    return is_receive_enabled_ && remote_token_ != 0 && source.HasSameHost(remote_);
+  }
   Time GetReceiveTime() const;
   // Follows every call that changes stream_.
   void ScheduleWork();

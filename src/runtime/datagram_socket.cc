@@ -181,7 +181,8 @@ void DatagramSocket::AddReceivedDatagram(const SocketAddress& source, std::span<
   }
 }
 
-bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token, std::span<char> segment) {
+bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token,
+                                    std::span<char> segment) {
   ReceivedSegment& last = received_segments_.back();
   if (last.token != token || *last.source != source) return false;
   const SegmentHeader last_header = ReadSegmentHeader(last.bytes.data());
@@ -215,7 +216,7 @@ void DatagramSocket::DispatchSegments() {
   InputPreviewer* last_previewer = nullptr;
   for (const ReceivedSegment& segment : received_segments_) {
     if (segment.receiver == nullptr) continue;
-    InputPreviewer* previewer = segment.receiver->PreviewDatagram(segment.view());
+    InputPreviewer* previewer = segment.receiver->PreviewDatagram(*segment.source, segment.view());
     if (previewer == nullptr || previewer == last_previewer) continue;
     if (last_previewer != nullptr) last_previewer->Finish();
     last_previewer = previewer;

@@ -68,7 +68,10 @@ class DatagramSocket {
     // These two steps precede OnDatagram, and must not change any behavior. Each runs for all
     // segments of a batch before the next one, so that the cache misses overlap.
     virtual void PrefetchState() const {}
-    virtual InputPreviewer* PreviewDatagram(std::string_view /*segment*/) { return nullptr; }
+    virtual InputPreviewer* PreviewDatagram(const SocketAddress& /*source*/,
+                                            std::string_view /*segment*/) {
+      return nullptr;
+    }
     // `segment` follows the token. May unregister any receiver.
     virtual void OnDatagram(const SocketAddress& source, std::string_view segment) = 0;
   };

@@ -305,14 +305,37 @@ class TlsConnection final : public BufferedConnection,
     if (transport_->GetUnsentBytes() > 0) transport_->NotifyWhenDrained();
   }
 
+  // Decrypts `input` early, so that the handler can prefetch for a batch of connections. These are
+  // the next bytes of the stream, even if their datagram is dropped and they arrive again.
+  InputPreviewer* PreviewData(std::string_view input) override {
+    if (!is_input_upgraded_ || previewed_bytes_ > 0 || has_failed()) return nullptr;
+    previewed_bytes_ = input.size();
+    DecryptInput(input, previewed_plaintext_);
+    return has_failed() ? nullptr : PreviewInput(previewed_plaintext_.view());
+  }
+
   size_t OnData(std::string_view input) override {
     if (has_failed()) return input.size();
     if (session_ == nullptr && !StartServerHandshake(input)) return 0;
-    key_update_count_ = 0;
-    ciphertext_ = input.substr(0, HoldUpgradedInput(input));
+    const std::string_view records = input.substr(0, HoldUpgradedInput(input));
+    const size_t skipped_bytes = std::min(previewed_bytes_, records.size());
+    previewed_bytes_ -= skipped_bytes;
+    if (previewed_bytes_ > 0) return input.size();
     FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
-    ByteBuffer plaintext;
-    flush_queue.LendStorage(plaintext);
+    ByteBuffer plaintext = std::move(previewed_plaintext_);
+    if (skipped_bytes < records.size()) DecryptInput(records.substr(skipped_bytes), plaintext);
+    if (has_read_close_notify_) EndInput();
+    if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
+    if (!plaintext.empty()) DeliverInput(plaintext.view());
+    flush_queue.ReclaimStorage(plaintext);
+    return input.size();
+  }
+
+  // Appends to `plaintext`.
+  void DecryptInput(std::string_view input, ByteBuffer& plaintext) {
+    key_update_count_ = 0;
+    ciphertext_ = input;
+    context().flush_queue.LendStorage(plaintext);
     plaintext.Reserve(input.size() + SSL3_RT_MAX_PLAIN_LENGTH);
     ClearOpenSslErrors();
     int result = 0;
@@ -326,14 +349,10 @@ class TlsConnection final : public BufferedConnection,
     EndAdmission();
     const int error = result > 0 ? SSL_ERROR_WANT_READ : SSL_get_error(session_.get(), result);
     if (error == SSL_ERROR_ZERO_RETURN && IsEstablished()) {
-      EndInput();
+      has_read_close_notify_ = true;
     } else if (error != SSL_ERROR_WANT_READ) {
       FailWithTlsError();
     }
-    if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
-    if (!plaintext.empty()) DeliverInput(plaintext.view());
-    flush_queue.ReclaimStorage(plaintext);
-    return input.size();
   }
 
   // Keeps the part of `input` that the remote end sent after its UpgradeOutput, which the transport
@@ -366,6 +385,9 @@ class TlsConnection final : public BufferedConnection,
   // An accepted connection has none before its first input.
   std::unique_ptr<SSL, decltype(&SSL_free)> session_{nullptr, &SSL_free};
   std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
+  // PreviewData has decrypted this many bytes that have not reached OnData.
+  size_t previewed_bytes_ = 0;
+  ByteBuffer previewed_plaintext_;
   RecordScanner record_scanner_;
   ByteBuffer upgraded_input_;
   size_t non_urgent_bytes_ = 0;  // Of output().
@@ -373,6 +395,7 @@ class TlsConnection final : public BufferedConnection,
   bool is_awaiting_authentication_ = false;
   bool needs_admission_ = false;
   bool is_sending_close_notify_ = false;
+  bool has_read_close_notify_ = false;
   bool is_upgrade_expected_ = false;
   bool is_input_upgraded_ = false;
 };

@@ -125,7 +125,8 @@ class UdpSocket final : public DatagramSocket {
         const size_t datagram_bytes = is_run ? size.datagram_bytes : bytes.size();
         size_t offset = 0;
         do {
-          AddReceivedDatagram(remote, bytes.subspan(offset, std::min(datagram_bytes, bytes.size() - offset)));
+          AddReceivedDatagram(
+              remote, bytes.subspan(offset, std::min(datagram_bytes, bytes.size() - offset)));
           ++total;
         } while ((offset += datagram_bytes) < bytes.size());
         ResetReceiveMessage(index);
