@@ -145,6 +145,7 @@ def describe_lateness(run: Report) -> str:
 
 def measure_fault(row: str, options: argparse.Namespace) -> str:
     cluster = ZonedCluster(options.binary, DIRECTORY, ["4GB"] * options.nodes, options.buckets)
+    cluster.election_timeout_ms = options.election_timeout_ms
     if row == "slow-disks":
         compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", f"{DIRECTORY}/slow_disk.so"]
         subprocess.run(compiler, input=SLOW_DISK_SOURCE, text=True, check=True)
@@ -244,6 +245,7 @@ def main() -> int:
     parser.add_argument("--accounts", type=int, default=400_000)
     parser.add_argument("--rate", type=int, default=10_000, help="operations per second")
     parser.add_argument("--duration", type=int, default=8, help="seconds with the fault")
+    parser.add_argument("--election-timeout-ms", type=int, default=zoned.ELECTION_TIMEOUT_MS)
     parser.add_argument("--restart-load-seconds", type=int, default=40)
     parser.add_argument("--cores-per-row", type=int, default=6)
     parser.add_argument("--own-row", choices=ROWS, help=argparse.SUPPRESS)

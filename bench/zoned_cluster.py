@@ -19,8 +19,7 @@ ZONES = range(3)
 # etcd's members and its clients dial from 127.0.0.1, so their group ID selects those connections.
 ETCD_GROUP_ID = 5000
 CONTROLLER_GROUP_ID = 6000
-# The same as in the configuration that `pairkv cluster up` writes.
-ETCD_TIMING_FLAGS = ["--pre-vote", "--heartbeat-interval=25", "--election-timeout=250"]
+ELECTION_TIMEOUT_MS = 150  # As in the etcd configuration that `pairkv cluster up` writes.
 
 
 def get_subnet(zone: int) -> str:
@@ -83,6 +82,7 @@ class ZonedCluster:
     node_flags: Sequence[str] = ()
     node_environments: dict[int, dict[str, str]] = field(default_factory=dict)
     has_zone_labels: bool = True
+    election_timeout_ms: int = ELECTION_TIMEOUT_MS
     processes: dict[str, subprocess.Popen[bytes]] = field(default_factory=dict)
 
     def list_nodes(self, zone: int | None = None) -> list[int]:
@@ -107,7 +107,9 @@ class ZonedCluster:
         url = f"http://{get_etcd_host(zone)}"
         members = ",".join(f"e{other}=http://{get_etcd_host(other)}:2380" for other in ZONES)
         command: list[object] = ["etcd", f"--name=e{zone}", f"--initial-cluster={members}"]
-        command += [f"--data-dir={self.directory}/etcd-{zone}", *ETCD_TIMING_FLAGS]
+        command += [f"--data-dir={self.directory}/etcd-{zone}", "--pre-vote"]
+        command += [f"--election-timeout={self.election_timeout_ms}"]
+        command += [f"--heartbeat-interval={self.election_timeout_ms // 10}"]
         command += [f"--listen-client-urls={url}:2379", f"--advertise-client-urls={url}:2379"]
         command += [f"--listen-peer-urls={url}:2380", f"--initial-advertise-peer-urls={url}:2380"]
         self.start_process(f"etcd-{zone}", command, ETCD_GROUP_ID + zone)

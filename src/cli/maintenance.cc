@@ -127,12 +127,11 @@ std::vector<std::vector<NodeId>> GroupNodes(const ClusterManifest& manifest,
 }
 
 absl::Status RestartNodes(LocalCluster& cluster, const std::vector<NodeId>& nodes,
-                          NodeSet ignored_nodes, Duration timeout) {
+const NodeSet& ignored_nodes, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   std::vector<NodeId> serving_nodes;
   for (const NodeId node : nodes) {
-    ignored_nodes.erase(node);
     const NodeSummary* summary = FindNodeSummary(status, node);
     if (summary != nullptr && summary->state == NodeState::kUp) serving_nodes.push_back(node);
   }
@@ -152,8 +151,8 @@ absl::Status RestartNodes(LocalCluster& cluster, const std::vector<NodeId>& node
   // This also ends the drains on a controller of 0.2.1, which takes them for plain ones.
   result.Update(session.RunOnNodes(&AdminClient::CancelDrainUntilRestart, serving_nodes));
   PAIRKV_TRY(result);
-  PAIRKV_TRY(session.WaitUntilBalanced(timeout,
-                                       [&](NodeId node) { return ignored_nodes.contains(node); }));
+  // The next drain refills these nodes.
+  PAIRKV_TRY(session.WaitUntilReplicated(timeout, [&](NodeId node) { return ignored_nodes.contains(node); }));
   for (const NodeId node : nodes) PrintProgress(fmt::format("node {} restarted", node));
   return absl::OkStatus();
 }
@@ -235,9 +234,10 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   }
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   for (const std::vector<NodeId>& nodes : GroupNodes(manifest, status)) {
+    for (const NodeId node : nodes) ignored_nodes.erase(node);
     PAIRKV_TRY(RestartNodes(cluster, nodes, ignored_nodes, timeout));
   }
-  return absl::OkStatus();
+  return session.WaitUntilBalanced(timeout, [&](NodeId node) { return ignored_nodes.contains(node); });
 }
 
 absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration timeout) {
