@@ -63,6 +63,8 @@ the present.
 
 - [configuration-store](configuration-store.md): the controller's log in etcd
 - [placement](placement.md): which nodes share buckets
+- [placement-by-capacity](placement-by-capacity.md): shares for nodes of unequal memory, and few partner hosts
+- [relay](relay.md): a client that cannot reach one node goes through another
 - [partner-count](partner-count.md): batching and double failures against the time of a copy
 - [failure-detection](failure-detection.md): the first detector, with timers and probes
 - [quorum-detection](quorum-detection.md): its replacement, a quorum of partners

@@ -122,3 +122,13 @@ trades of 15,070 in one run. An independent test then showed that it fails reque
 `HSET` or `APPEND` of a value above 1 MiB waited for its log-only backup's image, and 8, 20 and 22 sends ended
 `-UNKNOWN` in three runs. With drains, none of 37,591 failed. A planned restart must fail no request, so the change is
 reverted. Left to try: move only the zone's primaries first, and let large partial writes pass a log-only backup.
+
+## The table of goals
+
+## Questions for 39 machines
+
+One machine has no network delay, and its etcd members share one scheduler. So it cannot answer these:
+
+1. Does the loss of a zone with both leaders stay under 0.5 s with real round trips and 200 clients, and which step takes the time?
+2. Does an election timeout of 150 ms cause elections in a healthy cluster on shared virtual machines?
+3. Do the probes for relays harm a failover, or move links although no path is cut? How many trades of the main job are late?

@@ -1,7 +1,7 @@
 # 3.6, 3.17: two faults that move no bucket
 
-**Open.** Both come from the project's own records, and show in the simulator. Their tests in `KnownOutageScenario` are skipped
-while they do.
+3.17 is **fixed** by a [relay](../relay.md). 3.6 is **open** for a node with one loaded link, and its test in `KnownOutageScenario` is skipped
+while it shows. With load on all links, such a node [is excluded](../zones.md#the-table-of-goals).
 
 | Bug | How it shows | State |
 | --- | --- | --- |

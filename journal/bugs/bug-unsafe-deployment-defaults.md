@@ -6,7 +6,7 @@
 | S2 | Passwords crossed the network in clear text, and so did the traffic to etcd | Both need TLS or `--allow-insecure` beyond loopback |
 | S3 | Prometheus held the admin password | `--metrics-password-file` |
 | S4 | A stopping server ended a TLS stream without `close_notify` | It sends the alert, and then closes its side |
-| R3 | `cluster restart` undid a drain that followed its interruption | `admin drain --dir` deletes the restart's marker |
+| R3 | `cluster restart` undid a drain that followed its interruption | The controller stores which drains end with a restart. A marker file, the first fix, covered only one host |
 | R4 | A CPU quota paused nodes without a trace | The log and `status` name it |
 | O | An etcd with authentication refused every request | A token, renewed when etcd refuses it |
 | O | One cluster's controller hid the lack of another's | The alerts group by the label `cluster` |

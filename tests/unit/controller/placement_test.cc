@@ -8,7 +8,9 @@
 #include <set>
 
 #include "agent/messages.h"
+#include "controller/controller.h"
 #include "controller/planner.h"
+#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -207,6 +209,22 @@ TEST_P(OverlappingFaultTest, CopiesSpreadOverSourcesAndTargets) {
   EXPECT_LE(sent.max, 3 * (copies_per_pair + 1));
 }
 
+class LargeClusterTest : public PlacementTest {};
+
+TEST_P(LargeClusterTest, DefaultsGiveEvenSharesAndASmallMap) {
+  for (const NodeId node : view_.node_ids) {
+    state_.SetNodeInfo({.node = node,
+                        .incarnation = 1,
+                        .is_up = true,
+                        .address = fmt::format("10.20.{}.{}:7412", node / 250, node % 250),
+                        .host = fmt::format("host-{}", node)});
+  }
+  const size_t map_bytes = PackDelta(state_.map().BuildDelta(0)).size();
+  RecordProperty("map_bytes", static_cast<int>(map_bytes));
+  EXPECT_LT(map_bytes, 400'000);
+  ExpectBalanced();
+}
+
 class HostPlacementTest : public PlacementTest {
  protected:
   void ExpectPartnerHosts(size_t max_count) {
@@ -299,6 +317,9 @@ INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
                                          Shape{12, 1024, 3, 4}, Shape{32, 16'384},
                                          Shape{200, 16'384, 10}, Shape{200, 16'384, 1, 64},
                                          Shape{1000, 16'384}, Shape{1000, 16'384, 1, 64}),
+                         FormatShape);
+INSTANTIATE_TEST_SUITE_P(Shapes, LargeClusterTest,
+                         testing::Values(Shape{1000, ControllerOptions().bucket_count, 1, kDefaultPartnerCount}),
                          FormatShape);
 INSTANTIATE_TEST_SUITE_P(Shapes, HostPlacementTest,
                          testing::Values(Shape{200, 16'384, 4, 8}, Shape{400, 16'384, 8, 8}),
