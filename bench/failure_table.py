@@ -146,10 +146,11 @@ def describe_lateness(run: Report) -> str:
 def measure_fault(row: str, options: argparse.Namespace) -> str:
     cluster = ZonedCluster(options.binary, DIRECTORY, ["4GB"] * options.nodes, options.buckets)
     cluster.election_timeout_ms = options.election_timeout_ms
+    cluster.node_flags = options.node_flag
     if row == "slow-disks":
         compiler = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", f"{DIRECTORY}/slow_disk.so"]
         subprocess.run(compiler, input=SLOW_DISK_SOURCE, text=True, check=True)
-        cluster.node_flags = ["--io-uring-disk=false"]
+        cluster.node_flags = [*options.node_flag, "--io-uring-disk=false"]
         cluster.node_environments = {
             node: {"LD_PRELOAD": compiler[-1]} for node in cluster.list_nodes(zone=0)
         }
@@ -242,6 +243,7 @@ def main() -> int:
     parser.add_argument("--runs", type=int, default=3, help="of each row")
     parser.add_argument("--nodes", type=int, default=12)
     parser.add_argument("--buckets", type=int, default=2048)
+    parser.add_argument("--node-flag", action="append", default=[], help="of `pairkv node`")
     parser.add_argument("--accounts", type=int, default=400_000)
     parser.add_argument("--rate", type=int, default=10_000, help="operations per second")
     parser.add_argument("--duration", type=int, default=8, help="seconds with the fault")
