@@ -150,18 +150,4 @@ absl::Status AdminSession::WaitUntilBalanced(Duration timeout,
   });
 }
 
-absl::Status AdminSession::WaitUntilReplicated(Duration timeout,
-                                               absl::FunctionRef<bool(NodeId)> may_be_down) {
-  return RetryUntilReady(timeout, [&]() -> absl::Status {
-    PAIRKV_TRY_VALUE(status, GetStatus());
-    PAIRKV_TRY(CheckNodesUp(status, may_be_down));
-    // The last step of a move is a new epoch, which counts as copying.
-    const uint32_t replicated_count =
-        status.serving_bucket_count + status.copying_bucket_count - status.log_only_bucket_count;
-    if (replicated_count == status.bucket_count) return absl::OkStatus();
-    return absl::UnavailableError(fmt::format("{} of {} buckets have two complete copies",
-                                              replicated_count, status.bucket_count));
-  });
-}
-
 }  // namespace pairkv

@@ -35,8 +35,6 @@ class AdminSession {
   // Waits until all buckets serve, no move is left, and every node is up, apart from the drained,
   // the removed, and those for which `may_be_down` returns true.
   absl::Status WaitUntilBalanced(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down);
-  // The same, but moves may be left.
-  absl::Status WaitUntilReplicated(Duration timeout, absl::FunctionRef<bool(NodeId)> may_be_down);
 
  private:
   AdminSession(ClusterProbe probe, AdminOptions options)

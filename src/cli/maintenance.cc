@@ -127,11 +127,12 @@ std::vector<std::vector<NodeId>> GroupNodes(const ClusterManifest& manifest,
 }
 
 absl::Status RestartNodes(LocalCluster& cluster, const std::vector<NodeId>& nodes,
-const NodeSet& ignored_nodes, Duration timeout) {
+                          NodeSet ignored_nodes, Duration timeout) {
   PAIRKV_TRY_VALUE(session, AdminSession::Connect({.directory = cluster.directory()}));
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   std::vector<NodeId> serving_nodes;
   for (const NodeId node : nodes) {
+    ignored_nodes.erase(node);
     const NodeSummary* summary = FindNodeSummary(status, node);
     if (summary != nullptr && summary->state == NodeState::kUp) serving_nodes.push_back(node);
   }
@@ -151,8 +152,8 @@ const NodeSet& ignored_nodes, Duration timeout) {
   // This also ends the drains on a controller of 0.2.1, which takes them for plain ones.
   result.Update(session.RunOnNodes(&AdminClient::CancelDrainUntilRestart, serving_nodes));
   PAIRKV_TRY(result);
-  // The next drain refills these nodes.
-  PAIRKV_TRY(session.WaitUntilReplicated(timeout, [&](NodeId node) { return ignored_nodes.contains(node); }));
+  PAIRKV_TRY(session.WaitUntilBalanced(timeout,
+                                       [&](NodeId node) { return ignored_nodes.contains(node); }));
   for (const NodeId node : nodes) PrintProgress(fmt::format("node {} restarted", node));
   return absl::OkStatus();
 }
@@ -234,10 +235,9 @@ absl::Status RestartRolling(LocalCluster& cluster, Duration timeout) {
   }
   PAIRKV_TRY_VALUE(status, session.GetStatus());
   for (const std::vector<NodeId>& nodes : GroupNodes(manifest, status)) {
-    for (const NodeId node : nodes) ignored_nodes.erase(node);
     PAIRKV_TRY(RestartNodes(cluster, nodes, ignored_nodes, timeout));
   }
-  return session.WaitUntilBalanced(timeout, [&](NodeId node) { return ignored_nodes.contains(node); });
+  return absl::OkStatus();
 }
 
 absl::Status ReplaceEtcdMember(LocalCluster& cluster, uint32_t id, Duration timeout) {

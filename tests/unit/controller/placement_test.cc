@@ -319,7 +319,8 @@ INSTANTIATE_TEST_SUITE_P(Shapes, PlacementTest,
                                          Shape{1000, 16'384}, Shape{1000, 16'384, 1, 64}),
                          FormatShape);
 INSTANTIATE_TEST_SUITE_P(Shapes, LargeClusterTest,
-                         testing::Values(Shape{1000, ControllerOptions().bucket_count, 1, kDefaultPartnerCount}),
+                         testing::Values(Shape{1000, ControllerOptions().bucket_count, 1,
+                                               kDefaultPartnerCount}),
                          FormatShape);
 INSTANTIATE_TEST_SUITE_P(Shapes, HostPlacementTest,
                          testing::Values(Shape{200, 16'384, 4, 8}, Shape{400, 16'384, 8, 8}),
