@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "common/planted_bug.h"
-#include "common/prefetch.h"
 
 namespace pairkv {
 namespace {
@@ -82,7 +81,6 @@ void FeedMerger::RecordLoss(Stream& stream, const FeedChunk& chunk) {
 
 void FeedMerger::AddRecord(BucketId bucket, FeedCursor cursor, const ChangeRecord& record,
                            uint64_t round) {
-  time_range_.reset();
   Stream& stream = streams_[bucket];
   std::vector<uint64_t>& skipped = stream.skipped_versions;
   while (!skipped.empty() && skipped.back() <= record.applied_version) {
@@ -121,7 +119,6 @@ FeedMerger::Transaction& FeedMerger::FindOrAddTransaction(const ChangeRecord& re
   if (record.kind == ChangeKind::kNodeWrite) transaction.event.kind = FeedEventKind::kNodeWrite;
   if (is_part) {
     transaction.event.attempt = record.attempt;
-    transaction.event.parts.reserve(transaction.slots.capacity());
     *entry = &transaction;
   }
   return transaction;
@@ -181,7 +178,6 @@ FeedMerger::Transaction* FeedMerger::FindPredecessor(const Transaction& transact
 }
 
 std::vector<FeedEvent> FeedMerger::TakeEvents(uint64_t max_time_ms) {
-  time_range_.reset();
   std::vector<FeedEvent> events;
   for (BucketId bucket = 0; bucket < streams_.size(); ++bucket) {
     Stream& stream = streams_[bucket];
@@ -194,7 +190,6 @@ std::vector<FeedEvent> FeedMerger::TakeEvents(uint64_t max_time_ms) {
   while (!ready_.empty() && std::get<0>(ready_.top()) <= max_time_ms) {
     Transaction& transaction = *std::get<Transaction*>(ready_.top());
     ready_.pop();
-    if (!ready_.empty()) PrefetchObject(std::get<Transaction*>(ready_.top()));
     if (Transaction* predecessor = FindPredecessor(transaction)) {
       predecessor->dependents.push_back(&transaction);
     } else {
@@ -232,13 +227,12 @@ void FeedMerger::Deliver(Transaction& transaction, std::vector<FeedEvent>& event
 }
 
 std::pair<uint64_t, uint64_t> FeedMerger::GetTimeRange() const {
-  if (time_range_) return *time_range_;
   std::pair<uint64_t, uint64_t> range(UINT64_MAX, 0);
   for (const Transaction& transaction : transactions_) {
     range = {std::min(range.first, transaction.time_ms),
              std::max(range.second, transaction.time_ms)};
   }
-  return time_range_.emplace(range);
+  return range;
 }
 
 FeedCursor FeedMerger::GetResumeCursor(const Stream& stream) const {

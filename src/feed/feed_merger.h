@@ -100,7 +100,6 @@ class FeedMerger {
   std::list<Transaction> transactions_;
   absl::flat_hash_map<AttemptId, Transaction*> incomplete_;
   std::priority_queue<ReadyItem, std::vector<ReadyItem>, std::greater<>> ready_;
-  mutable std::optional<std::pair<uint64_t, uint64_t>> time_range_;  // Caches GetTimeRange.
   uint64_t last_number_ = 0;
   size_t buffered_bytes_ = 0;
 };

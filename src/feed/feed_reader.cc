@@ -138,17 +138,13 @@ bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply)
     RecordAnswer(bucket, round, is_at_end);
   };
   for (const BucketId bucket : reply.idle_buckets) record_fetch(bucket, /*is_at_end=*/true, 0);
-  bool has_backlog = false;
   for (Decoder decoder(reply.chunks); !decoder.empty();) {
     FeedChunk chunk;
     if (!decoder.Read(chunk) || !merger_->AddChunk(chunk, reply.unix_time_ms, round, round_)) {
       return false;
     }
     record_fetch(chunk.bucket, chunk.is_at_end, chunk.next_time_ms);
-    has_backlog |= !chunk.is_at_end;
   }
-  // The node then builds its next reply while this one is merged.
-  if (has_backlog && !is_paused_) Poll();
   return true;
 }
 
