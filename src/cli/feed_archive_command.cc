@@ -8,6 +8,7 @@
 #include "archive/feed_time.h"
 #include "backup/directory_storage.h"
 #include "cli/commands.h"
+#include "cli/heap.h"
 #include "cluster/cluster_probe.h"
 #include "cluster/files.h"
 #include "cluster/status_macros.h"
@@ -74,6 +75,7 @@ absl::Status RunArchiver(const ArchiveFlags& flags) {
                writer.position().watermark == 0
                    ? ""
                    : ", from " + FormatFeedTime(writer.position().watermark));
+  EnableHugePages();  // The merge of a backlog is bound by TLB and cache misses.
   EventLoop& loop = probe.loop();
   loop.StopOnSignals();
   std::optional<FeedArchiver> archiver;
