@@ -80,6 +80,9 @@ enum class OpCode : uint8_t {
   kDeclareKey,      // -> found (after the script).
   kDeclareReadKey,  // -> found. It is no write.
   kRunScript,       // -> value (the script's reply; see ParseScriptReply).
+
+  // Internal, for `pairkv standby`. Applies the mutations in `value` to the bucket in `number`.
+  kReplay,
 };
 
 // A read-only script fails at its first write, and shares its locks with other readers.
@@ -161,6 +164,7 @@ enum class ErrorCode : uint8_t {
   kScriptFailed,
   kScriptsDisabled,  // Until the cluster's upgrade to format 5 has finished.
   kScriptNotCached,  // Internal. The client then sends the source.
+  kReadOnly,         // The cluster is a standby.
 };
 
 struct Result {

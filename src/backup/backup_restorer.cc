@@ -7,7 +7,9 @@
 
 #include "cluster/status_macros.h"
 #include "protocol/keys.h"
+#include "protocol/standby_marker.h"
 #include "store/token_horizon.h"
+#include "store/token_time.h"
 
 namespace pairkv {
 namespace {
@@ -47,6 +49,12 @@ void BackupRestorer::RunPhase(RestorePhase phase, DoneCallback done) {
   last_success_time_ = runtime_.GetTime();
   client_->WaitForMap([this](absl::Status status) {
     if (!status.ok()) return FinishPhase(std::move(status));
+    const size_t bucket_count = client_->GetMap().bucket_count();
+    if (options_.is_standby && bucket_count != reader_.manifest().bucket_count) {
+      return FinishPhase(absl::FailedPreconditionError(
+          fmt::format("a standby needs the {} buckets of its source, but the cluster has {}",
+                      reader_.manifest().bucket_count, bucket_count)));
+    }
     QueueFirstRequests();
     SendRequests();
   });
@@ -64,10 +72,16 @@ void BackupRestorer::QueueFirstRequests() {
   }
 }
 
+std::string BackupRestorer::EncodeStandbyMarker(BucketId bucket) const {
+  const BackupManifest& manifest = reader_.manifest();
+  if (!options_.is_standby) return "";
+  return EncodeToString(StandbyMarker{manifest.cluster_id, manifest.entries[bucket].max_version});
+}
+
 void BackupRestorer::QueueState(BucketId bucket) {
   RestoreState state = job_.GetState();
   if (phase_ > RestorePhase::kLockOthers) state.stage = RestoreStage::kCompleteIfStarted;
-  queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{state})});
+  queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{.state = state, .standby_marker = EncodeStandbyMarker(bucket)})});
 }
 
 absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
@@ -83,13 +97,18 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   };
   const auto queue_batch = [&](BucketId bucket, const RecordBatch& batch) {
     queued_requests_.push_back(
-        {bucket, EncodeToString(RestoreRequest{state, batch.records, allows_overfull_bucket}),
+        {bucket, EncodeToString(RestoreRequest{state, batch.records, allows_overfull_bucket, EncodeStandbyMarker(bucket)}),
          source_bucket, batch.entry_bytes});
     ++source.unfinished_request_count;
     source.byte_count += batch.records.size();
   };
   // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
   std::map<BucketId, RecordBatch> batches;
+  if (options_.is_standby) {
+    const std::string time = EncodeToString(TokenTime{content.token_time_ms, content.token_time_ms});
+    batches[source_bucket].records =
+        EncodeToString(kTokenTimeKey, ValueType::kString, LogIndex{0}, uint64_t{0}, time);
+  }
   for (EncodedRecord record : content.records) {
     if (record.key == kTokenHorizonKey) {  // Every bucket that overlaps the source needs it.
       const size_t source_count = reader_.manifest().bucket_count;
@@ -100,7 +119,7 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
       continue;
     }
     std::string token;
-    if (IsExpiringToken(record)) {
+    if (IsExpiringToken(record) && !options_.is_standby) {
       token = EncodeTokenWithTtl(record, content);
       record.bytes = token;
     }
@@ -211,7 +230,7 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
                       bucket, reader_.manifest().number));
     default:
       return absl::FailedPreconditionError(fmt::format(
-          "a client or another restore has written to bucket {} during the restore", bucket));
+          "a client or another restore has written to bucket {} during the restore, or only one run of it had --standby", bucket));
   }
 }
 

@@ -32,6 +32,7 @@ struct RestoreOptions {
   Duration timeout = std::chrono::seconds(60);
   size_t request_bytes = size_t{16} << 10U;
   size_t node_window_bytes = size_t{1} << 20U;  // The most in flight, for each node.
+  bool is_standby = false;  // The cluster then has the backup's bucket count, and refuses writes.
 };
 
 class BackupRestorer {
@@ -60,6 +61,8 @@ class BackupRestorer {
   };
 
   void QueueFirstRequests();
+  // Returns RestoreRequest::standby_marker.
+  std::string EncodeStandbyMarker(BucketId bucket) const;
   void QueueState(BucketId bucket);
   absl::Status QueueRecords(BucketId source_bucket);
   void SendRequests();

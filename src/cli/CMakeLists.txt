@@ -12,6 +12,7 @@ pairkv_add_program(pairkv
   pairkv_monitoring
   pairkv_node
   pairkv_resp
+  pairkv_standby
   CLI11::CLI11
   PkgConfig::httplib)
 # Not linked: `pairkv bench` and `pairkv chaos` execute it.

@@ -33,6 +33,7 @@ struct RestoreFlags {
   ConnectionOptions connection;
   PointInTimeFlags point;
   bool accepts_unproven = false;
+  bool is_standby = false;
   uint32_t timeout_s = 60;
   bool is_quiet = false;
 };
@@ -130,6 +131,11 @@ absl::Status RunRestore(const RestoreFlags& flags) {
                     "restores it anyway",
                     manifest.unproven_buckets.size(), manifest.number));
   }
+  if (flags.is_standby && (flags.point.time || !manifest.unproven_buckets.empty() ||
+                           manifest.entries[0].max_version == 0)) {
+    return MarkUsageError(absl::InvalidArgumentError(
+        "--standby needs a backup from `pairkv backup create` of this release, and no --until"));
+  }
   PAIRKV_TRY_VALUE(probe, ClusterProbe::Connect(flags.connection));
   PAIRKV_TRY(probe.FetchMap().status());
   printer.PrintLine("restoring {}", point.Describe());
@@ -142,7 +148,7 @@ absl::Status RunRestore(const RestoreFlags& flags) {
                            manifest.bucket_count, FormatByteCount(progress.written_bytes));
   });
   const absl::Status status =
-      RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s)}, reader, job);
+      RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s), .is_standby = flags.is_standby}, reader, job);
   if (absl::IsUnavailable(status)) {
     return absl::UnavailableError(
         fmt::format("{}; run the command with --backup {}{} to resume the restore",
@@ -190,6 +196,8 @@ void AddRestoreCommand(CLI::App& backup, int& exit_code) {
   RestoreFlags& flags = BindCommand(command, exit_code, RunRestore);
   AddPointInTimeOptions(command, "--until", flags.point);
   AddConnectionOptions(command, flags.connection);
+  command.add_flag("--standby", flags.is_standby,
+                   "Keep the cluster read-only, for `pairkv standby follow`");
   command.add_flag("--accept-unproven", flags.accepts_unproven,
                    "Restore a backup from `recover` that has buckets not proven current");
   command.add_option("--timeout", flags.timeout_s, "Seconds to wait for an unavailable bucket")

@@ -38,6 +38,7 @@ void AddCommands(CLI::App& app, int& exit_code) {
   AddAdminCommands(app, exit_code);
   AddBackupCommands(app, exit_code);
   AddFeedCommands(app, exit_code);
+  AddStandbyCommands(app, exit_code);
   AddImportCommand(app, exit_code);
   AddServerCommands(app, exit_code);
   for (const ToolCommand& tool : kToolCommands) app.add_subcommand(tool.name, tool.help);

@@ -26,6 +26,8 @@ void QueryCall::Abort(ErrorCode error) {
     result_ = absl::UnavailableError(fmt::format("bucket {} is unavailable", bucket_));
   } else if (error == ErrorCode::kPermissionDenied) {
     result_ = absl::PermissionDeniedError("the password is wrong or lacks the required role");
+  } else if (error == ErrorCode::kBucketFull) {
+    result_ = absl::ResourceExhaustedError("a node has reached its memory limit");
   } else {
     result_ = absl::InvalidArgumentError(
         fmt::format("request of kind {} to bucket {} failed with error code {}",

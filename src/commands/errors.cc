@@ -28,6 +28,8 @@ std::string_view DescribeError(ErrorCode error, std::string_view command_name) {
       return "ERR the TXN.ID token was already used by a different transaction";
     case ErrorCode::kPermissionDenied:
       return "NOPERM the cluster refused this server's password";
+    case ErrorCode::kReadOnly:
+      return "READONLY the cluster is a standby, and refuses writes until it is promoted";
     default:
       return "ERR invalid operation; during an upgrade, some nodes may not support it yet";
   }

@@ -77,6 +77,9 @@ enum class RequestKind : uint8_t {
   // Counts the keys of all buckets of a node. Body: the most keys of a bucket that is counted, as a
   // varint. Reply body: NodeKeyCount.
   kCountNodeKeys,
+  // Needs Role::kAdmin and format 5. Without a body it replies with a StandbyReport. Otherwise as
+  // kExecute, for one OpCode::kReplay in each of some buckets, ascending from kStandbyHome.
+  kStandby,
 };
 
 constexpr bool IsForOneBucket(RequestKind kind) {

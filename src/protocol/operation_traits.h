@@ -6,6 +6,7 @@
 
 namespace pairkv {
 
+// Of a RequestKind::kExecute.
 inline constexpr OpCode kLastOpCode = OpCode::kRunScript;
 
 // No key has this version.

@@ -5,6 +5,7 @@
 
 #include "common/format_version.h"
 #include "protocol/keys.h"
+#include "protocol/standby_marker.h"
 #include "snapshot/encoded_record.h"
 #include "store/token_horizon.h"
 #include "store/token_time.h"
@@ -88,15 +89,16 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
   const bool is_full = IsFull(bucket.state, request.allows_overfull_bucket);
   const GrowthErrors errors = context.memory.GetGrowthErrors(bucket, /*is_restore=*/true);
   const uint64_t now_ms = context.GetUnixTimeMs();
+  const bool is_standby = !request.standby_marker.empty();
   for (EncodedRecord record : records) {
-    if (record.key == kTokenTimeKey) continue;  // The bucket keeps its own token time.
+    if (record.key == kTokenTimeKey && !is_standby) continue;  // The bucket keeps its own.
     if (record.key == kTokenHorizonKey) {
       AppendHorizonMutation(bucket.state.table(), TokenHorizon::Parse(record.value), mutations);
       continue;
     }
-    if (IsExpiringToken(record)) {
+    if (!is_standby && IsExpiringToken(record)) {
       record.expiry_ms += start_retention(record.expiry_ms);  // The request has the remaining TTL.
-    } else if (record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
+    } else if (!is_standby && record.expiry_ms != 0 && record.expiry_ms <= now_ms) {
       continue;
     }
     if (bucket.state.FindLock(record.key) != nullptr) return RestoreCode::kKeyLocked;
@@ -134,12 +136,14 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
                                                   RetentionStarter start_retention) {
   RestoreRequest request;
   if (!Decode(body, request)) return std::nullopt;
+  const bool is_standby = !request.standby_marker.empty();
+  if (is_standby && context.cluster_format_version < kVersion5FormatVersion) return std::nullopt;
   const auto records = ParseRecords(request.records);
   size_t entry_bytes = 0;
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
         entry_bytes += record.EstimateMutationBytes();
-        return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
-               (record.key != kTokenHorizonKey &&
+        return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey || record.key == kStandbyKey ||
+               (record.key != kTokenHorizonKey && record.key != kTokenTimeKey &&
                 ComputeBucket(record.key, context.map.bucket_count()) != bucket.id);
       })) {
     return std::nullopt;
@@ -165,7 +169,7 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
     requested.stage = RestoreStage::kComplete;
   }
   const bool is_same_restore = reply.state && reply.state->backup_id == requested.backup_id &&
-                               reply.state->version_offset == requested.version_offset;
+                               reply.state->version_offset == requested.version_offset && bucket.state.table().is_standby() == is_standby;
   if (has_data && !is_same_restore) reply.code = RestoreCode::kOtherData;
   if (reply.code != RestoreCode::kOk || is_complete) return reply;
 
@@ -174,6 +178,9 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   if (reply.is_empty || !reply.state || reply.state->stage != requested.stage ||
       reply.state->restored_bucket_count < requested.restored_bucket_count) {
     Encoder(mutations).Write(MakeStatePut(EncodeToString(requested)));
+  }
+  if (is_standby && (reply.is_empty || !bucket.state.table().is_standby())) {
+    Encoder(mutations).Write(Mutation{MutationType::kPut, kStandbyKey, {}, request.standby_marker});
   }
   reply.code = AppendMissingRecords(context, bucket, request, *records, start_retention, mutations);
   if (reply.code == RestoreCode::kOk && !mutations.empty()) {

@@ -49,8 +49,12 @@ struct RestoreRequest {
   std::string_view records;
   // The bucket may exceed its limits by as much as tokens and the last transactions can.
   bool allows_overfull_bucket = false;
+  // The StandbyMarker that the bucket gets, if any. Its tokens and keys then keep their expiry
+  // times, and the records include the token time.
+  std::string_view standby_marker;
   PAIRKV_FIELDS(state, records)
   PAIRKV_FIELDS_IF(state.has_value() && state->is_locked(), allows_overfull_bucket)
+  PAIRKV_TRAILING_FIELDS(standby_marker)  // From format 5 on.
 };
 
 enum class RestoreCode : uint8_t {

@@ -234,7 +234,8 @@ ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key
       result.number = static_cast<int64_t>(key.value_bytes());
       break;
     case OpCode::kGetTtl:
-      result.number = key.expiry_ms() == 0 ? -1 : static_cast<int64_t>(key.expiry_ms() - now_ms_);
+      // A standby keeps an expired key until its source's deletion arrives.
+      result.number = key.expiry_ms() == 0 ? -1 : static_cast<int64_t>(std::max(key.expiry_ms(), now_ms_) - now_ms_);
       if ((operation.flags & kReturnEvaluationTime) != 0 && !key.has_relative_expiry()) {
         result_value_.Reset(kMaxIdleBufferBytes);
         Encoder(result_value_).Write(now_ms_);

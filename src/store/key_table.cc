@@ -6,6 +6,7 @@
 #include "common/size_class.h"
 #include "protocol/client_messages.h"
 #include "protocol/keys.h"
+#include "protocol/standby_marker.h"
 #include "store/encoded_hash.h"
 
 namespace pairkv {
@@ -158,6 +159,7 @@ void KeyTable::Insert(std::string_view key, uint64_t hash, const RecordView& vie
   AddValue(key, view);
   records_.Insert(Record(key, view), hash);
   if (IsTokenKey(key)) ++token_count_;
+  if (key == kStandbyKey) is_standby_ = true;
   if (key == kRestoreStateKey) Decoder(view.value).Read(version_offset_);
   UpdateExpiry(key, 0, view.expiry_ms);
 }
@@ -167,6 +169,7 @@ void KeyTable::Erase(const Record& record, uint64_t hash, LogIndex version) {
   const std::string_view key = record.GetKey();
   byte_count_ -= kRecordOverheadBytes + key.size();
   if (IsTokenKey(key)) --token_count_;
+  if (key == kStandbyKey) is_standby_ = false;
   if (key == kRestoreStateKey) version_offset_ = 0;  // Its entry is rolled back.
   UpdateExpiry(key, record.GetView().expiry_ms, 0);
   last_delete_version_ = std::max(last_delete_version_, version);

@@ -20,7 +20,11 @@ class KeyTable {
 
   const RecordSet& records() const { return records_; }
   // Those of user keys are Unix times. Those of tokens are not; see transaction/token_clock.h.
-  const Expiries& expiries() const { return expiries_; }
+  // The first lists no key of a standby.
+  const Expiries& expiries() const {
+    static const Expiries kNoExpiries;
+    return is_standby_ ? kNoExpiries : expiries_;
+  }
   const Expiries& token_expiries() const { return token_expiries_; }
   size_t user_key_count() const { return records_.size() - token_count_; }
   // Keys, tokens and hash fields.
@@ -58,8 +62,9 @@ class KeyTable {
   uint64_t ToClientVersion(LogIndex index) const { return index + version_offset_; }
   LogIndex ToLogIndex(uint64_t client_version) const { return client_version - version_offset_; }
   bool HasExpiredKeys(uint64_t now_ms) const {
-    return !expiries_.empty() && expiries_.begin()->first <= now_ms;
+    return !expiries_.empty() && expiries_.begin()->first <= now_ms && !is_standby_;
   }
+  bool is_standby() const { return is_standby_; }  // It has kStandbyKey.
 
   // Returns the end of the members that most requests read.
   const void* GetHotEnd() const { return &token_expiries_; }
@@ -91,6 +96,7 @@ class KeyTable {
   size_t memory_byte_count_ = 0;
   size_t field_count_ = 0;
   size_t token_count_ = 0;
+  bool is_standby_ = false;
   // Most requests read none of the later members.
   Expiries token_expiries_;
   mutable WatchedKeys watched_keys_;

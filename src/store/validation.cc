@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
 #include "protocol/script_request.h"
+#include "protocol/standby_marker.h"
 #include "protocol/transaction_size.h"
 #include "store/encoded_hash.h"
 #include "store/token_horizon.h"
@@ -21,7 +22,7 @@ bool IsUserKey(std::string_view stored_key) {
 ErrorCode ValidateOperation(const OperationView& operation) {
   if (operation.code > kLastOpCode) return ErrorCode::kInvalidOperation;
   if (operation.key == kRestoreStateKey || operation.key == kTokenTimeKey ||
-      operation.key == kTokenHorizonKey) {
+      operation.key == kTokenHorizonKey || operation.key == kStandbyKey) {
     return ErrorCode::kInvalidOperation;
   }
   const bool is_token = IsTokenKey(operation.key);

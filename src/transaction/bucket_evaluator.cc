@@ -6,6 +6,7 @@
 #include "common/planted_bug.h"
 #include "protocol/key_count_pass.h"
 #include "protocol/provisional_version.h"
+#include "snapshot/replay_evaluator.h"
 #include "snapshot/restore_handler.h"
 #include "store/encoded_hash.h"
 #include "store/image_encoder.h"
@@ -51,6 +52,12 @@ LogIndex ResolveCheckedVersion(const OperationView& check, const Bucket& bucket)
 std::optional<LockConflict> BucketEvaluator::FindLockConflict(
     const Bucket& bucket, OperationSpan operations, std::optional<uint64_t> time_ms) const {
   if (bucket.state.prepared_writes().empty()) return std::nullopt;
+  if (IsReplay(operations)) [[unlikely]] {
+    if (const auto key = FindLockedReplayKey(bucket.state, operations[0])) {
+      const bool is_shared = bucket.state.FindLock(*key, LockMode::kShared) == nullptr;
+      return LockConflict{bucket.state.FindLock(*key), 0, is_shared ? key : std::nullopt};
+    }
+  }
   for (uint32_t index = 0; index < operations.size(); ++index) {
     const std::string_view key = operations[index].key;
     const PreparedWrite* owner = bucket.state.FindLock(key);
@@ -72,6 +79,10 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
                                      std::optional<uint64_t> time_ms) {
   uint64_t now_ms = time_ms ? *time_ms : node_.GetUnixTimeMs();
   const KeyTable& table = bucket.state.table();
+  if (IsReplay(operations)) [[unlikely]] {
+    return EvaluateStandbyWrite(bucket, operations[0]);
+  }
+  if (table.is_standby() && HasWrites(operations)) return {{ReplyCode::kInvalid, ErrorCode::kReadOnly}};
   if (IsLockedByRestore(table) && HasWrites(operations)) return {{ReplyCode::kUnavailable}};
   if (table.HasExpiredKeys(now_ms)) {
     // A key with a shared lock had not expired yet in FindLockConflict.
@@ -130,6 +141,16 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
         std::max(evaluation.read_stamp, reserved_versions_.GetMinReadStamp(bucket));
   }
   return evaluation;
+}
+
+Evaluation BucketEvaluator::EvaluateStandbyWrite(Bucket& bucket, const OperationView& replay) {
+  const Evaluation evaluation = EvaluateReplay(node_, bucket, replay, replay_results_);
+  if (!evaluation.verdict.ok()) return evaluation;
+  // The token time of a standby is that of its source, and runs again from its promotion.
+  if ((replay.flags & kPromotes) != 0 && bucket.state.table().is_standby()) {
+    token_clock_.OnPrimaryStarted(bucket);
+  }
+  return FindRefusal(bucket, evaluation.mutations, 0).value_or(evaluation);
 }
 
 size_t BucketEvaluator::GetAdmissibleResultBytes(const Bucket& bucket) const {

@@ -67,6 +67,7 @@ class BucketEvaluator {
   TokenClock& token_clock() { return token_clock_; }
 
  private:
+  Evaluation EvaluateStandbyWrite(Bucket& bucket, const OperationView& replay);
   // Returns the size of the results that the MemoryPool admits for `bucket` now.
   size_t GetAdmissibleResultBytes(const Bucket& bucket) const;
   // Returns the verdict for an evaluation that has failed with `verdict` at `max_result_bytes`.
@@ -81,6 +82,7 @@ class BucketEvaluator {
   ReservedVersions reserved_versions_{replicator_};
   KeyCountMonitor key_count_monitor_{node_};
   TokenClock token_clock_{node_, replicator_};
+  std::string replay_results_;
 };
 
 }  // namespace pairkv

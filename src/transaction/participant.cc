@@ -8,6 +8,7 @@
 #include "common/planted_bug.h"
 #include "protocol/keys.h"
 #include "protocol/operation_traits.h"
+#include "snapshot/replay_evaluator.h"
 #include "store/validation.h"
 
 namespace pairkv {
@@ -29,7 +30,7 @@ bool Participant::OnPrepare(NodeId coordinator, const Prepare& prepare) {
   FixedTime fixed;
   if (std::max(prepare.attempt.home, prepare.bucket) >= context_.node.map.bucket_count() ||
       prepare.attempt.is_one_round() || !Decode(prepare.operations, operations) ||
-      !ValidateOperations(operations).ok() ||
+      (!IsReplay(operations) && !ValidateOperations(operations).ok()) ||
       (!prepare.fixed_time.empty() && !Decode(prepare.fixed_time, fixed))) {
     return false;
   }

@@ -6,6 +6,7 @@
 #include "common/format_version.h"
 #include "protocol/keys.h"
 #include "protocol/script_request.h"
+#include "snapshot/replay_evaluator.h"
 #include "snapshot/restore_handler.h"
 #include "store/validation.h"
 #include "transaction/token_results.h"
@@ -86,6 +87,8 @@ void RequestExecutor::RunCall(const Call& call, Bucket& bucket) {
       return ScanKeys(call, bucket);
     case RequestKind::kVerify:
       return VerifyCopies(call.caller, bucket);
+    case RequestKind::kStandby:
+      return RunStandbyRequest(call, bucket);
     case RequestKind::kRestore:
       if (const auto reply = ExecuteRestoreRequest(
               context_.node, context_.replicator, bucket, call.request.body, [&](uint64_t ttl_ms) {
@@ -200,6 +203,24 @@ void RequestExecutor::RunWrite(const Call& call, Bucket& bucket, OperationSpan o
     context_.evaluator.AppendWrite(bucket, call.caller, evaluation.mutations, evaluation.body);
   }
   context_.RespondWhenCommitted(bucket, call.caller, evaluation, has_written);
+}
+
+void RequestExecutor::RunStandbyRequest(const Call& call, Bucket& bucket) {
+  const std::string_view body = call.request.body;
+  if (body.empty()) {
+    return context_.RespondWhenCommitted(bucket, call.caller,
+                                         {{}, EncodeToString(InspectStandby(bucket.state.table()))},
+                                         /*has_written=*/false);
+  }
+  OperationList operations;
+  const auto buckets = Decode(body, operations)
+                           ? FindReplayBuckets(operations, context_.node.map.bucket_count())
+                           : std::nullopt;
+  if (!buckets || bucket.id != kStandbyHome ||
+      context_.node.cluster_format_version < kVersion5FormatVersion) {
+    return context_.RefuseMalformed(call.caller);
+  }
+  coordinator_.StartAttempt(call.caller, bucket, body, *buckets, ExecuteMode::kPlain);
 }
 
 void RequestExecutor::ResolveRequest(const Call& call, Bucket& bucket) {

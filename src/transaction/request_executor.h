@@ -44,6 +44,7 @@ class RequestExecutor {
   // `script` is null, or follows `operations`.
   void RunWrite(const Call& call, Bucket& bucket, OperationSpan operations,
                 const OperationView* script = nullptr);
+  void RunStandbyRequest(const Call& call, Bucket& bucket);
   void ResolveRequest(const Call& call, Bucket& bucket);
   void ScanKeys(const Call& call, Bucket& bucket);
   void VerifyCopies(const Caller& caller, Bucket& bucket);

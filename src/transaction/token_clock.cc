@@ -42,8 +42,9 @@ void TokenClock::OnPrimaryStarted(const Bucket& bucket) {
 }
 
 void TokenClock::SampleBucket(Bucket& bucket) {
-  BucketClock& clock = clocks_[bucket.id];
   const KeyTable& table = bucket.state.table();
+  if (table.is_standby()) return;
+  BucketClock& clock = clocks_[bucket.id];
   clock.RecordPrepares(bucket.state, clock.time_ms);
   const bool admits_requests =
       std::exchange(clock.has_new_token, false) ||
@@ -95,7 +96,7 @@ uint64_t TokenClock::StartRestoredRetention(Bucket& bucket, uint64_t ttl_ms) {
 ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared) {
   ByteBuffer extensions;
   // The lookup of the clock is a cache miss.
-  if (std::ranges::none_of(prepared.entry.keys, IsTokenKey)) return extensions;
+  if (std::ranges::none_of(prepared.entry.keys, IsTokenKey) || bucket.state.table().is_standby()) return extensions;
   const BucketClock& clock = clocks_[bucket.id];
   const auto prepare_time = clock.prepare_times_ms.find(prepared.index);
   if (prepare_time == clock.prepare_times_ms.end()) return extensions;
@@ -111,6 +112,7 @@ ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite
 }
 
 size_t TokenClock::DeleteExpiredTokens(Bucket& bucket, size_t max_count) {
+  if (bucket.state.table().is_standby()) return 0;
   const uint64_t time_ms = clocks_[bucket.id].time_ms;
   ByteBuffer deletions;
   size_t token_count = 0;

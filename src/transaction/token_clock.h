@@ -9,7 +9,8 @@ namespace pairkv {
 
 // The expiry time of a token is in its bucket's token time, which advances with the primary's
 // monotonic clock while the bucket serves. A new primary continues from the stored TokenTime.
-// Formats 1 to 3 stored none, so their tokens start a whole retention again.
+// Formats 1 to 3 stored none, so their tokens start a whole retention again. A standby only
+// copies the tokens and the token time of its source.
 class TokenClock {
  public:
   TokenClock(NodeContext& node, Replicator& replicator) : node_(node), replicator_(replicator) {}

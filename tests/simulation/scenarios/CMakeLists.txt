@@ -1,1 +1,1 @@
-pairkv_add_test(simulation_scenarios pairkv_simulated_cluster)
+pairkv_add_test(simulation_scenarios pairkv_simulated_cluster pairkv_standby)

@@ -1,0 +1,1 @@
+pairkv_add_module(standby pairkv_archive)
