@@ -207,7 +207,7 @@ TEST(StandbyScenario, APromotionAmongBatchesKeepsWholeTransactionsAndTheirTokens
     EXPECT_EQ(standby.Execute(history.transfers[0]).error, ErrorCode::kReadOnly);
     const Result refused = standby.Execute(history.transfers.back(), {.token = "refused"});
     EXPECT_EQ(refused.error, ErrorCode::kReadOnly);
-    EXPECT_EQ(refused.outcome, Outcome::kInvalid);
+    EXPECT_TRUE(refused.is_unknown());  // The source may have committed the token.
     Followers followers(standby, history.archive);
     while (ReadAccounts(standby) < 40 * static_cast<int64_t>(seed)) standby.cluster.RunFor(1ms);
     ASSERT_EQ(standby.Promote(), absl::OkStatus());
