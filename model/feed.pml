@@ -1,135 +1,203 @@
 /*
- * Commit timestamps and watermarks of two buckets with one key each, under failovers and arbitrary
- * wall clocks. One transaction spans both buckets, in either commit form, and other writes hit
- * either key. Failovers are those of script.pml. See journal/feed-protocol.md.
+ * The feed of two buckets with one key each. Two transactions span both, in either commit form and
+ * with any mix of shared and exclusive locks, and another write hits either key. The primaries fail
+ * over, trim what is acknowledged, and may overflow. The reader restarts from its saved position.
+ * A move, or the restart of a node, is a failover: the committed state is all that remains.
+ * See journal/feed-protocol.md.
  *
  * Each MUTATION_* macro removes one rule of the protocol, and must give a counterexample.
  */
 
-#ifndef MAX_FAILOVERS
-#define MAX_FAILOVERS 2
-#endif
-#define MAX_WRITES 2
-#define MAX_WALL_TIME 3
 #define HOME 0
 #define PARTICIPANT 1
+#define SINGLE 2 /* The transaction in one bucket. The others are 0 and 1. */
+#define NONE 3
 
+/* A log index is replaced by the number of records before it, which is all that the reader compares. */
 typedef BucketState {
-  unsigned clock : 4;
-  unsigned prepare_timestamp : 4; /* 0 unless the key is locked. */
-  unsigned outcome_timestamp : 4; /* 0 until the transaction is applied here. */
-  unsigned last_timestamp : 4;    /* Of the last write of the key. */
-  unsigned changes : 16           /* One bit for the timestamp of each change for the feed. */
+  unsigned prepared : 2;      /* One bit for each transaction. */
+  unsigned applied : 3;
+  unsigned record_count : 2;
+  unsigned records : 6;       /* Two bits for the transaction of each. */
+  unsigned predecessors : 6;  /* Two bits for each transaction: the records before its prepare. */
+  unsigned write_count : 2;   /* The value of the key. */
+  unsigned seen_counts : 6;   /* Two bits for each transaction: the value that it evaluated. */
+  unsigned start : 2          /* The first record that is not trimmed. */
 };
 
-typedef Bucket {
-  BucketState current;
-  BucketState committed;
-  bit is_prepare_in_flight;
-  byte vote; /* The prepare's timestamp, once sent. */
-  /* What the archiver has received: every change up to the watermark. */
-  byte watermark;
-  unsigned archived_changes : 16
-};
-
-Bucket buckets[2];
+BucketState current[2];
+BucketState committed[2];
+byte exclusive[2];  /* For each bucket, the transactions that write its key. */
+byte single_bucket;
 bit is_one_round;
-bit can_home_decide = true; /* The attempt runs in the home's current epoch. */
-byte commit_timestamp;      /* Once announced. */
-bit was_abort_sent;
-byte failover_count, write_count;
+byte voted[2];
+byte decided;       /* The commits that have been announced. */
+bit has_failed_over, has_overflowed, has_restarted;
 
-#define SELF buckets[bucket].current
-#define COMMITTED buckets[bucket].committed
-#define MAXIMUM(left, right) (left > right -> left : right)
-#define UP_TO(timestamp) ((2 << timestamp) - 1)
-#define NEXT_TIMESTAMP MAXIMUM(SELF.clock + 1, wall_time)
+/* The reader, and the consumer's saved position. */
+byte fetched_count[2];
+byte fetched_records[2], fetched_predecessors[2], fetched_seen_counts[2], fetched_set[2];
+byte delivered, saved;
+byte acknowledged[2];
+bit has_gap;
+
+#define BIT(transaction) (1 << (transaction))
+#define HAS(set, transaction) (((set) & BIT(transaction)) != 0)
+#define FIELD(fields, index) (((fields) >> (2 * (index))) & 3)
+#define SET_FIELD(fields, index, value) fields = (fields & ~(3 << (2 * (index)))) | ((value) << (2 * (index)))
+#define SELF current[bucket]
+#define WRITES(bucket, transaction) HAS(exclusive[bucket], transaction)
+#define HAS_PART(bucket, transaction) (transaction != SINGLE || bucket == single_bucket)
+#define COUNT(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
+#define IS_DECIDED_BY_HOME (!is_one_round && bucket == HOME)
+#ifdef MUTATION_FEED_UNLOCKED_READS
+#define LOCKS (SELF.prepared & exclusive[bucket])
+#else
+#define LOCKS SELF.prepared
+#endif
+#define MAY_LOCK(transaction) ((LOCKS & (WRITES(bucket, transaction) -> 3 : exclusive[bucket])) == 0)
 
 inline CopyState(target, source) {
-  target.clock = source.clock;
-  target.prepare_timestamp = source.prepare_timestamp;
-  target.outcome_timestamp = source.outcome_timestamp;
-  target.last_timestamp = source.last_timestamp;
-  target.changes = source.changes
+  target.prepared = source.prepared;
+  target.applied = source.applied;
+  target.record_count = source.record_count;
+  target.records = source.records;
+  target.predecessors = source.predecessors;
+  target.write_count = source.write_count;
+  target.seen_counts = source.seen_counts;
+  target.start = source.start
 }
 
-inline ApplyChange(timestamp) {
-  assert(timestamp > SELF.last_timestamp); /* The order of timestamps is a serial order. */
-  SELF.last_timestamp = timestamp;
-  SELF.changes = SELF.changes | (1 << timestamp)
+inline Evaluate(transaction) {
+  SET_FIELD(SELF.seen_counts, transaction, SELF.write_count);
+  SET_FIELD(SELF.predecessors, transaction, SELF.record_count)
 }
 
-/* One process for each reading of a wall clock, so that a clock may jump either way. */
-proctype AppendEntries(byte bucket; byte wall_time) {
+inline Apply(transaction) {
+#ifdef MUTATION_FEED_ORDERS_BY_APPLICATION
+  SET_FIELD(SELF.predecessors, transaction, SELF.record_count);
+#endif
+  SELF.applied = SELF.applied | BIT(transaction);
+  SELF.write_count = SELF.write_count + WRITES(bucket, transaction);
+  SET_FIELD(SELF.records, SELF.record_count, transaction);
+  SELF.record_count++
+}
+
+/* A prepare that a failover has lost is sent again, which stands for the retry of an abort. */
+proctype RunPart(byte bucket; byte transaction) {
 end:
   do
-  :: d_step { write_count < MAX_WRITES && SELF.prepare_timestamp == 0 ->
-    write_count++;
-    SELF.clock = NEXT_TIMESTAMP;
-    ApplyChange(SELF.clock) }
-  /* An idle bucket logs its clock, as does a write of another key. */
-  :: d_step { wall_time > SELF.clock -> SELF.clock = wall_time }
-  :: d_step { buckets[bucket].is_prepare_in_flight ->
-    buckets[bucket].is_prepare_in_flight = false;
-    SELF.clock = NEXT_TIMESTAMP;
-    SELF.prepare_timestamp = SELF.clock }
-  :: d_step { !is_one_round && bucket == HOME && can_home_decide && buckets[PARTICIPANT].vote != 0 ->
-    can_home_decide = false;
-    SELF.clock = NEXT_TIMESTAMP;
-#ifndef MUTATION_FEED_DECISION_IGNORES_VOTE
-    SELF.clock = MAXIMUM(SELF.clock, buckets[PARTICIPANT].vote);
-#endif
-    SELF.outcome_timestamp = SELF.clock;
-    ApplyChange(SELF.clock) }
+  :: d_step { !IS_DECIDED_BY_HOME && !HAS(SELF.prepared | SELF.applied, transaction) && MAY_LOCK(transaction) ->
+    Evaluate(transaction);
+    SELF.prepared = SELF.prepared | BIT(transaction) }
+  :: d_step { IS_DECIDED_BY_HOME && !HAS(SELF.applied, transaction) && HAS(voted[PARTICIPANT], transaction) ->
+    Evaluate(transaction);
+    Apply(transaction) }
+  :: d_step { HAS(SELF.prepared & decided, transaction) ->
+    SELF.prepared = SELF.prepared & ~BIT(transaction);
+    Apply(transaction) }
   od
 }
+
+#ifdef MUTATION_FEED_READS_UNCOMMITTED
+#define SOURCE current[bucket]
+#else
+#define SOURCE committed[bucket]
+#endif
+#define NEXT_RECORD FIELD(SOURCE.records, fetched_count[bucket])
 
 proctype RunBucket(byte bucket) {
 end:
   do
+  :: d_step { bucket == single_bucket && !HAS(SELF.applied, SINGLE) && MAY_LOCK(SINGLE) ->
+    Evaluate(SINGLE);
+    Apply(SINGLE) }
   :: d_step {
-    CopyState(COMMITTED, SELF);
-    /* Nothing commits at or below a published watermark, and nothing archived is undone. */
-    assert((COMMITTED.changes & UP_TO(buckets[bucket].watermark)) ==
-           buckets[bucket].archived_changes) }
-  :: d_step { COMMITTED.prepare_timestamp != 0 ->
-    buckets[bucket].vote = COMMITTED.prepare_timestamp }
-  :: d_step { SELF.prepare_timestamp != 0 && commit_timestamp != 0 ->
-    SELF.prepare_timestamp = 0;
-#ifndef MUTATION_FEED_RESOLVE_KEEPS_CLOCK
-    SELF.clock = MAXIMUM(SELF.clock, commit_timestamp);
-#endif
-    SELF.outcome_timestamp = commit_timestamp;
-    ApplyChange(commit_timestamp) }
-  :: d_step { SELF.prepare_timestamp != 0 && was_abort_sent -> SELF.prepare_timestamp = 0 }
-#ifdef MUTATION_FEED_UNCOMMITTED_WATERMARK
-#define SOURCE SELF
+    CopyState(committed[bucket], SELF);
+    voted[bucket] = voted[bucket] | SELF.prepared;
+    decided = (is_one_round -> voted[0] & voted[1] : committed[HOME].applied & 3) }
+  :: d_step { !has_failed_over ->
+    has_failed_over = true;
+    CopyState(SELF, committed[bucket]) }
+  :: d_step { SELF.start < acknowledged[bucket] && SELF.start < SELF.record_count -> SELF.start++ }
+  :: d_step { !has_overflowed && SELF.start < SELF.record_count ->
+    has_overflowed = true;
+    SELF.start++ }
+  /* The reader fetches the next record, or learns that it is lost. */
+  :: d_step { fetched_count[bucket] < SOURCE.record_count && fetched_count[bucket] >= SOURCE.start ->
+    SET_FIELD(fetched_records[bucket], fetched_count[bucket], NEXT_RECORD);
+    SET_FIELD(fetched_predecessors[bucket], NEXT_RECORD, FIELD(SOURCE.predecessors, NEXT_RECORD));
+    SET_FIELD(fetched_seen_counts[bucket], NEXT_RECORD, FIELD(SOURCE.seen_counts, NEXT_RECORD));
+    fetched_set[bucket] = fetched_set[bucket] | BIT(NEXT_RECORD);
+    fetched_count[bucket]++ }
+  :: d_step { fetched_count[bucket] < SOURCE.start ->
+    assert(has_overflowed);
+#ifdef MUTATION_FEED_SKIPS_TRIMMED_RECORDS
+    SET_FIELD(fetched_records[bucket], fetched_count[bucket], NONE);
+    fetched_count[bucket]++
 #else
-#define SOURCE COMMITTED
+    has_gap = true
 #endif
-#ifdef MUTATION_FEED_WATERMARK_IGNORES_PREPARES
-#define WATERMARK SOURCE.clock
-#else
-#define WATERMARK (SOURCE.prepare_timestamp != 0 -> SOURCE.prepare_timestamp - 1 : SOURCE.clock)
-#endif
-  :: d_step { WATERMARK > buckets[bucket].watermark ->
-    buckets[bucket].watermark = WATERMARK;
-    buckets[bucket].archived_changes = SOURCE.changes & UP_TO(buckets[bucket].watermark) }
-  :: d_step { failover_count < MAX_FAILOVERS ->
-    failover_count++;
-    can_home_decide = can_home_decide && bucket != HOME;
-    CopyState(SELF, COMMITTED) }
+  }
   od
 }
 
-#define HOME_OUTCOME buckets[HOME].committed.outcome_timestamp
-#define PARTICIPANT_OUTCOME buckets[PARTICIPANT].committed.outcome_timestamp
-#define IS_ARCHIVED(timestamp) \
-  (timestamp != 0 && timestamp <= buckets[0].watermark && timestamp <= buckets[1].watermark)
+#define IS_PASSED(set, bucket, index) \
+  (index < fetched_count[bucket] && HAS(set | BIT(NONE), FIELD(fetched_records[bucket], index)))
+/* The index of the first record whose transaction is not in `set`. */
+#define CURSOR(set, bucket) \
+  (!IS_PASSED(set, bucket, 0) -> 0 : (!IS_PASSED(set, bucket, 1) -> 1 : (!IS_PASSED(set, bucket, 2) -> 2 : 3)))
+#ifdef MUTATION_FEED_IGNORES_LOG_ORDER
+#define FOLLOWS_PREDECESSORS(bucket, transaction) true
+#else
+#define FOLLOWS_PREDECESSORS(bucket, transaction) \
+  (CURSOR(delivered, bucket) >= FIELD(fetched_predecessors[bucket], transaction))
+#endif
+#define IS_PART_READY(bucket, transaction) \
+  (!HAS_PART(bucket, transaction) || (HAS(fetched_set[bucket], transaction) && FOLLOWS_PREDECESSORS(bucket, transaction)))
+#define IS_READY(transaction) \
+  (!HAS(delivered, transaction) && IS_PART_READY(0, transaction) && IS_PART_READY(1, transaction))
+/* Executed after the delivered transactions, it sees the value that it has seen in the cluster. */
+#define IS_SERIAL(bucket, transaction) \
+  (!HAS_PART(bucket, transaction) ||   \
+   FIELD(fetched_seen_counts[bucket], transaction) == COUNT(delivered & exclusive[bucket]))
 
-#define ANNOUNCE_COMMIT(timestamp)                                \
-  assert(commit_timestamp == 0 || commit_timestamp == timestamp); \
-  commit_timestamp = timestamp
+inline Deliver(transaction) {
+  assert(IS_SERIAL(0, transaction) && IS_SERIAL(1, transaction));
+  delivered = delivered | BIT(transaction)
+}
+
+inline Rewind(bucket) {
+  fetched_count[bucket] = CURSOR(saved, bucket);
+  fetched_set[bucket] = fetched_set[bucket] & saved
+}
+
+proctype RunReader() {
+end:
+  do
+  :: d_step { !has_gap && IS_READY(0) -> Deliver(0) }
+  :: d_step { !has_gap && IS_READY(1) -> Deliver(1) }
+  :: d_step { !has_gap && IS_READY(SINGLE) -> Deliver(SINGLE) }
+  :: d_step { saved != delivered ->
+    saved = delivered;
+#ifdef MUTATION_FEED_ACKNOWLEDGES_FETCHED
+    acknowledged[0] = fetched_count[0];
+    acknowledged[1] = fetched_count[1]
+#else
+    acknowledged[0] = CURSOR(saved, 0);
+    acknowledged[1] = CURSOR(saved, 1)
+#endif
+  }
+  :: d_step { !has_restarted ->
+    has_restarted = true;
+    delivered = saved;
+    Rewind(0);
+    Rewind(1) }
+  /* The order has no cycle. */
+  :: d_step { COUNT(fetched_set[0]) + COUNT(fetched_set[1]) == 5 && delivered != 7 ->
+    assert(IS_READY(0) || IS_READY(1) || IS_READY(SINGLE)) }
+  od
+}
 
 init {
   atomic {
@@ -137,29 +205,24 @@ init {
     :: is_one_round = true
     :: skip
     fi;
-    buckets[HOME].is_prepare_in_flight = is_one_round;
-    buckets[PARTICIPANT].is_prepare_in_flight = true;
+    if
+    :: single_bucket = HOME
+    :: single_bucket = PARTICIPANT
+    fi;
+    /* Each transaction writes at least one key. */
+    if
+    :: exclusive[0] = 3; exclusive[1] = 3
+    :: exclusive[0] = 1; exclusive[1] = 2
+    :: exclusive[0] = 3; exclusive[1] = 0
+    :: exclusive[0] = 0; exclusive[1] = 3
+    fi;
+    exclusive[single_bucket] = exclusive[single_bucket] | BIT(SINGLE);
     run RunBucket(HOME);
     run RunBucket(PARTICIPANT);
-    run AppendEntries(HOME, 0);
-    run AppendEntries(HOME, MAX_WALL_TIME);
-    run AppendEntries(PARTICIPANT, 0);
-    run AppendEntries(PARTICIPANT, MAX_WALL_TIME)
+    run RunPart(HOME, 0);
+    run RunPart(HOME, 1);
+    run RunPart(PARTICIPANT, 0);
+    run RunPart(PARTICIPANT, 1);
+    run RunReader()
   }
-end:
-  do
-  :: d_step { !is_one_round && HOME_OUTCOME != 0 -> ANNOUNCE_COMMIT(HOME_OUTCOME) }
-  :: d_step { !is_one_round && !can_home_decide && buckets[HOME].current.outcome_timestamp == 0 ->
-    was_abort_sent = true }
-  /* The client and the recovery both derive the timestamp from the votes alone. */
-  :: d_step { is_one_round && buckets[0].vote != 0 && buckets[1].vote != 0 ->
-    ANNOUNCE_COMMIT(MAXIMUM(buckets[0].vote, buckets[1].vote)) }
-#ifdef MUTATION_FEED_RECOVERY_USES_CLOCK
-  :: d_step { is_one_round && buckets[0].vote != 0 && buckets[1].vote != 0 ->
-    ANNOUNCE_COMMIT(MAXIMUM(buckets[HOME].current.clock, buckets[1].vote)) }
-#endif
-  /* A prefix of the archive has all of the transaction or none of it. */
-  :: IS_ARCHIVED(HOME_OUTCOME) || IS_ARCHIVED(PARTICIPANT_OUTCOME) ->
-    assert(HOME_OUTCOME == PARTICIPANT_OUTCOME)
-  od
 }

@@ -6,7 +6,6 @@
 
 #include "absl/container/flat_hash_set.h"
 #include "cluster/status_macros.h"
-#include "cluster/status_macros.h"
 #include "protocol/keys.h"
 #include "protocol/standby_marker.h"
 #include "snapshot/restore_messages.h"
@@ -196,7 +195,8 @@ absl::StatusOr<BucketRecords> BackupReader::ReadBucket(BucketId bucket) const {
   result.token_time_ms = token_time_ms.value_or(static_cast<uint64_t>(manifest_.unix_time_ms));
   if (!token_time_ms) result.min_token_ttl_ms = kMinAssumedTokenTtlMs;
   std::erase_if(result.records, [](const EncodedRecord& record) {
-    return record.key == kRestoreStateKey || record.key == kTokenTimeKey || record.key == kStandbyKey;
+    return record.key == kRestoreStateKey || record.key == kTokenTimeKey ||
+           record.key == kStandbyKey;
   });
   return std::move(result);
 }

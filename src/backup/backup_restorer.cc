@@ -81,7 +81,9 @@ std::string BackupRestorer::EncodeStandbyMarker(BucketId bucket) const {
 void BackupRestorer::QueueState(BucketId bucket) {
   RestoreState state = job_.GetState();
   if (phase_ > RestorePhase::kLockOthers) state.stage = RestoreStage::kCompleteIfStarted;
-  queued_requests_.push_back({bucket, EncodeToString(RestoreRequest{.state = state, .standby_marker = EncodeStandbyMarker(bucket)})});
+  queued_requests_.push_back(
+      {bucket, EncodeToString(
+                   RestoreRequest{.state = state, .standby_marker = EncodeStandbyMarker(bucket)})});
 }
 
 absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
@@ -97,7 +99,9 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   };
   const auto queue_batch = [&](BucketId bucket, const RecordBatch& batch) {
     queued_requests_.push_back(
-        {bucket, EncodeToString(RestoreRequest{state, batch.records, allows_overfull_bucket, EncodeStandbyMarker(bucket)}),
+        {bucket,
+         EncodeToString(RestoreRequest{state, batch.records, allows_overfull_bucket,
+                                       EncodeStandbyMarker(bucket)}),
          source_bucket, batch.entry_bytes});
     ++source.unfinished_request_count;
     source.byte_count += batch.records.size();
@@ -105,7 +109,8 @@ absl::Status BackupRestorer::QueueRecords(BucketId source_bucket) {
   // Buckets are ranges of hash values, so each of the backup overlaps few of the cluster.
   std::map<BucketId, RecordBatch> batches;
   if (options_.is_standby) {
-    const std::string time = EncodeToString(TokenTime{content.token_time_ms, content.token_time_ms});
+    const std::string time =
+        EncodeToString(TokenTime{content.token_time_ms, content.token_time_ms});
     batches[source_bucket].records =
         EncodeToString(kTokenTimeKey, ValueType::kString, LogIndex{0}, uint64_t{0}, time);
   }
@@ -229,8 +234,10 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
                       "resume with --backup {}, or restore into a new cluster with more nodes",
                       bucket, reader_.manifest().number));
     default:
-      return absl::FailedPreconditionError(fmt::format(
-          "a client or another restore has written to bucket {} during the restore, or only one run of it had --standby", bucket));
+      return absl::FailedPreconditionError(
+          fmt::format("a client or another restore has written to bucket {} during the restore, or "
+                      "only one run of it had --standby",
+                      bucket));
   }
 }
 

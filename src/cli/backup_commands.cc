@@ -147,8 +147,9 @@ absl::Status RunRestore(const RestoreFlags& flags) {
     printer.PrintLineIfDue("restored {} of {} buckets; wrote {}", progress.restored_bucket_count,
                            manifest.bucket_count, FormatByteCount(progress.written_bytes));
   });
-  const absl::Status status =
-      RunRestorePhases(probe, {.timeout = std::chrono::seconds(flags.timeout_s), .is_standby = flags.is_standby}, reader, job);
+  const absl::Status status = RunRestorePhases(
+      probe, {.timeout = std::chrono::seconds(flags.timeout_s), .is_standby = flags.is_standby},
+      reader, job);
   if (absl::IsUnavailable(status)) {
     return absl::UnavailableError(
         fmt::format("{}; run the command with --backup {}{} to resume the restore",

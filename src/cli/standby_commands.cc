@@ -45,11 +45,12 @@ void PrintPosition(std::string_view state, const StandbyMarker& marker, int64_t 
   const double lag_seconds =
       static_cast<double>(now_ms - static_cast<int64_t>(marker.position / 1000)) / 1e3;
   if (prints_json) {
-    fmt::print("{}", FormatJson({{"state", state},
-                                 {"source_cluster_id", source},
-                                 {"position", std::to_string(marker.position)},
-                                 {"time", has_position ? Json(FormatFeedTime(marker.position)) : Json()},
-                                 {"lag_seconds", has_position ? Json(lag_seconds) : Json()}}));
+    fmt::print("{}",
+               FormatJson({{"state", state},
+                           {"source_cluster_id", source},
+                           {"position", std::to_string(marker.position)},
+                           {"time", has_position ? Json(FormatFeedTime(marker.position)) : Json()},
+                           {"lag_seconds", has_position ? Json(lag_seconds) : Json()}}));
   } else if (has_position) {
     fmt::print("{}: has the transactions of cluster {} up to {}, {:.1f} s ago\n", state, source,
                FormatFeedTime(marker.position), lag_seconds);
@@ -152,13 +153,15 @@ void AddStandbyCommands(CLI::App& app, int& exit_code) {
   };
   CLI::App& follow =
       *standby.add_subcommand("follow", "Apply a feed archive, until SIGINT or SIGTERM");
-  follow.add_option("--archive", add_command(follow, RunStandbyFollow).directory,
-                    "The directory of `pairkv feed archive`")
+  follow
+      .add_option("--archive", add_command(follow, RunStandbyFollow).directory,
+                  "The directory of `pairkv feed archive`")
       ->required();
   follow.remove_option(follow.get_option("--json"));
   add_command(*standby.add_subcommand("status", "Show the standby's position and lag"),
               RunStandbyStatus);
-  CLI::App& promote = *standby.add_subcommand("promote", "Let clients write, and end the following");
+  CLI::App& promote =
+      *standby.add_subcommand("promote", "Let clients write, and end the following");
   StandbyFlags& flags = add_command(promote, RunStandbyPromote);
   promote.add_option("--archive", flags.directory, "First apply the rest of this archive");
   promote.add_flag("--accept-loss", flags.accepts_loss,

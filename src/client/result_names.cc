@@ -26,7 +26,7 @@ std::string_view GetErrorName(ErrorCode error) {
       "key_too_large", "value_too_large",      "transaction_too_large", "result_too_large",
       "bucket_full",   "invalid_operation",    "token_reused",          "permission_denied",
       "token_expired", "issue_time_in_future", "token_not_found",       "versions_outdated",
-      "script_failed", "scripts_disabled",     "script_not_cached", "read_only"};
+      "script_failed", "scripts_disabled",     "script_not_cached",     "read_only"};
   static_assert(kNames.size() == static_cast<size_t>(ErrorCode::kReadOnly) + 1);
   return LookUpName(kNames, error);
 }

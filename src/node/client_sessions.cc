@@ -130,8 +130,9 @@ void ClientSessions::Session::OnRequest(const Request& request) {
   if (request.kind != RequestKind::kFinish) ++open_request_count_;
   const bool continues_request =
       request.kind == RequestKind::kFinish || request.kind == RequestKind::kResolve;
-  const bool needs_admin =
-      request.kind == RequestKind::kVerify || request.kind == RequestKind::kRestore || request.kind == RequestKind::kStandby;
+  const bool needs_admin = request.kind == RequestKind::kVerify ||
+                           request.kind == RequestKind::kRestore ||
+                           request.kind == RequestKind::kStandby;
   if (needs_admin && channel_->role() < Role::kAdmin) {
     owner_.Respond(caller, {ReplyCode::kInvalid, ErrorCode::kPermissionDenied}, {}, {});
   } else if (owner_.is_stopping_ && !continues_request) {

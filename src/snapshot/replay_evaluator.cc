@@ -19,7 +19,8 @@ bool IsReplayable(const Mutation& mutation, BucketId bucket, size_t bucket_count
   if (mutation.key == kRestoreStateKey || ComputeBucket(mutation.key, bucket_count) != bucket) {
     return false;
   }
-  if (mutation.type == MutationType::kPutHash) return MeasureEncodedHash(mutation.value).has_value();
+  if (mutation.type == MutationType::kPutHash)
+    return MeasureEncodedHash(mutation.value).has_value();
   return mutation.type <= MutationType::kHashDelete &&
          mutation.type != MutationType::kPutWithResults;
 }
@@ -78,8 +79,8 @@ std::optional<std::string_view> FindLockedReplayKey(const BucketState& state,
   return std::nullopt;
 }
 
-Evaluation EvaluateReplay(const NodeContext& node, const Bucket& bucket, const OperationView& replay,
-                          std::string& buffer) {
+Evaluation EvaluateReplay(const NodeContext& node, const Bucket& bucket,
+                          const OperationView& replay, std::string& buffer) {
   if (const ErrorCode error = CheckReplay(node, bucket, replay); error != ErrorCode::kNone) {
     return {{ReplyCode::kInvalid, error}};
   }

@@ -23,8 +23,8 @@ StandbyReport InspectStandby(const KeyTable& table);
 std::optional<std::string_view> FindLockedReplayKey(const BucketState& state,
                                                     const OperationView& replay);
 // The result refers to `replay` and `buffer`.
-Evaluation EvaluateReplay(const NodeContext& node, const Bucket& bucket, const OperationView& replay,
-                          std::string& buffer);
+Evaluation EvaluateReplay(const NodeContext& node, const Bucket& bucket,
+                          const OperationView& replay, std::string& buffer);
 
 }  // namespace pairkv
 

@@ -142,7 +142,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
   size_t entry_bytes = 0;
   if (!records || std::ranges::any_of(*records, [&](const EncodedRecord& record) {
         entry_bytes += record.EstimateMutationBytes();
-        return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey || record.key == kStandbyKey ||
+        return entry_bytes > kMaxEntryBytes || record.key == kRestoreStateKey ||
+               record.key == kStandbyKey ||
                (record.key != kTokenHorizonKey && record.key != kTokenTimeKey &&
                 ComputeBucket(record.key, context.map.bucket_count()) != bucket.id);
       })) {
@@ -169,7 +170,8 @@ std::optional<RestoreReply> ExecuteRestoreRequest(NodeContext& context, Replicat
     requested.stage = RestoreStage::kComplete;
   }
   const bool is_same_restore = reply.state && reply.state->backup_id == requested.backup_id &&
-                               reply.state->version_offset == requested.version_offset && bucket.state.table().is_standby() == is_standby;
+                               reply.state->version_offset == requested.version_offset &&
+                               bucket.state.table().is_standby() == is_standby;
   if (has_data && !is_same_restore) reply.code = RestoreCode::kOtherData;
   if (reply.code != RestoreCode::kOk || is_complete) return reply;
 

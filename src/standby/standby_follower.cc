@@ -13,7 +13,7 @@
 namespace pairkv {
 namespace {
 
-// A longer read of the archive would have to decode its last block again.
+// A read that ends within a block of the archive decodes it again, so one read fills several batches.
 constexpr size_t kReadAheadBatchCount = 8;
 constexpr size_t kMinBatchBytes = 1024;
 
@@ -74,9 +74,9 @@ absl::Status StandbyFollower::StartReading(const StandbyState& state) {
   if (read_position_ == 0) {
     PAIRKV_TRY_VALUE(start, FindReplayStart(archive_, cut_));
     if (!start) {
-      return absl::OutOfRangeError(
-          fmt::format("{} starts at {}, and lacks the first transactions after the standby's backup",
-                      archive_.GetPath(), FormatFeedTime(extent.start)));
+      return absl::OutOfRangeError(fmt::format(
+          "{} starts at {}, and lacks the first transactions after the standby's backup",
+          archive_.GetPath(), FormatFeedTime(extent.start)));
     }
     read_position_ = *start;
   }
@@ -89,7 +89,7 @@ absl::Status StandbyFollower::StartReading(const StandbyState& state) {
 
 void StandbyFollower::ReadEvents() {
   bool is_full = false;
-  read_status_ = reader_->ReadEvents(UINT64_MAX, [&](const FeedEvent& event) {
+  const auto add_event = [&](const FeedEvent& event) {
     if (!event.IsInCut(cut_)) {
       if (event.kind == FeedEventKind::kGap) {
         return absl::DataLossError(fmt::format(
@@ -108,7 +108,9 @@ void StandbyFollower::ReadEvents() {
     read_position_ = event.timestamp;
     is_full = buffered_bytes_ >= kReadAheadBatchCount * options_.max_batch_bytes;
     return is_full ? absl::CancelledError("") : absl::OkStatus();
-  });
+  };
+  read_status_ = options_.stops_at_end ? reader_->ReadEvents(UINT64_MAX, add_event)
+                                       : reader_->PollEvents(UINT64_MAX, add_event);
   if (is_full) read_status_ = absl::OkStatus();
   if (read_status_.ok()) read_position_ = reader_->position();
 }
@@ -140,7 +142,8 @@ void StandbyFollower::SendBatch() {
                    }
                    marker_.position = position;
                    transaction_count_ += transaction_count;
-                   batch_bytes_ = std::min(batch_bytes_ + batch_bytes_ / 4, options_.max_batch_bytes);
+                   batch_bytes_ =
+                       std::min(batch_bytes_ + batch_bytes_ / 4, options_.max_batch_bytes);
                    last_error_ = absl::OkStatus();
                    progress_time_ = runtime_.GetTime();
                    send_timer_.Defer();

@@ -235,7 +235,9 @@ ErrorCode Evaluator::EvaluateRead(const OperationView& operation, StagedKey& key
       break;
     case OpCode::kGetTtl:
       // A standby keeps an expired key until its source's deletion arrives.
-      result.number = key.expiry_ms() == 0 ? -1 : static_cast<int64_t>(std::max(key.expiry_ms(), now_ms_) - now_ms_);
+      result.number = key.expiry_ms() == 0
+                          ? -1
+                          : static_cast<int64_t>(std::max(key.expiry_ms(), now_ms_) - now_ms_);
       if ((operation.flags & kReturnEvaluationTime) != 0 && !key.has_relative_expiry()) {
         result_value_.Reset(kMaxIdleBufferBytes);
         Encoder(result_value_).Write(now_ms_);

@@ -82,7 +82,8 @@ Evaluation BucketEvaluator::Evaluate(Bucket& bucket, OperationSpan operations,
   if (IsReplay(operations)) [[unlikely]] {
     return EvaluateStandbyWrite(bucket, operations[0]);
   }
-  if (table.is_standby() && HasWrites(operations)) return {{ReplyCode::kInvalid, ErrorCode::kReadOnly}};
+  if (table.is_standby() && HasWrites(operations))
+    return {{ReplyCode::kInvalid, ErrorCode::kReadOnly}};
   if (IsLockedByRestore(table) && HasWrites(operations)) return {{ReplyCode::kUnavailable}};
   if (table.HasExpiredKeys(now_ms)) {
     // A key with a shared lock had not expired yet in FindLockConflict.

@@ -96,7 +96,8 @@ uint64_t TokenClock::StartRestoredRetention(Bucket& bucket, uint64_t ttl_ms) {
 ByteBuffer TokenClock::BuildExtensions(const Bucket& bucket, const PreparedWrite& prepared) {
   ByteBuffer extensions;
   // The lookup of the clock is a cache miss.
-  if (std::ranges::none_of(prepared.entry.keys, IsTokenKey) || bucket.state.table().is_standby()) return extensions;
+  if (std::ranges::none_of(prepared.entry.keys, IsTokenKey) || bucket.state.table().is_standby())
+    return extensions;
   const BucketClock& clock = clocks_[bucket.id];
   const auto prepare_time = clock.prepare_times_ms.find(prepared.index);
   if (prepare_time == clock.prepare_times_ms.end()) return extensions;

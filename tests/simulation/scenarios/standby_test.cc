@@ -25,7 +25,9 @@ std::string FormatAccount(size_t index) { return fmt::format("account{}", index)
 
 struct Site {
   explicit Site(uint64_t seed, uint32_t bucket_count = kBucketCount)
-      : simulation(seed), log_capture(simulation), cluster(simulation, {.bucket_count = bucket_count}) {
+      : simulation(seed),
+        log_capture(simulation),
+        cluster(simulation, {.bucket_count = bucket_count}) {
     EXPECT_TRUE(WaitForCheck(cluster, CheckServing, kRecoveryTimeout).ok());
     cluster.RunFor(1s);
   }
@@ -42,17 +44,19 @@ struct Site {
     return std::move(result).value();
   }
   Result Execute(std::vector<Operation> operations, CallOptions options = {}) {
-    return Await<Result>(
-        [&](auto done) { cluster.MakeExecutor(0)(std::move(operations), std::move(options), done); });
+    return Await<Result>([&](auto done) {
+      cluster.MakeExecutor(0)(std::move(operations), std::move(options), done);
+    });
   }
   absl::Status Restore(BackupStorage& backups, bool is_standby = true) {
     const BackupReader reader = BackupReader::Open(backups, 1).value();
     RestoreJob job(reader.manifest(), simulation.random().DrawBits());
-    BackupRestorer restorer(cluster.driver(), GetClientOptions(), {.is_standby = is_standby}, reader,
-                            job);
+    BackupRestorer restorer(cluster.driver(), GetClientOptions(), {.is_standby = is_standby},
+                            reader, job);
     absl::Status status;
     for (size_t index = 0; index < kRestorePhases.size() && status.ok(); ++index) {
-      status = Await<absl::Status>([&](auto done) { restorer.RunPhase(kRestorePhases[index], done); });
+      status =
+          Await<absl::Status>([&](auto done) { restorer.RunPhase(kRestorePhases[index], done); });
     }
     return status;
   }
@@ -66,9 +70,9 @@ struct Site {
   absl::Status Promote() {
     StandbyClient client(cluster.driver(), GetClientOptions());
     EXPECT_TRUE(Await<absl::StatusOr<StandbyState>>([&](auto done) { client.Inspect(done); }).ok());
-    return Await<absl::StatusOr<std::optional<StandbyMarker>>>([&](auto done) {
-             client.Promote(done);
-           }).status();
+    return Await<absl::StatusOr<std::optional<StandbyMarker>>>(
+               [&](auto done) { client.Promote(done); })
+        .status();
   }
   StoredValues ReadValues() {
     MemoryBackupStorage storage;
@@ -132,7 +136,8 @@ struct History {
 // Returns the number of transfers that one read of all accounts sees, unless it fails.
 std::optional<int64_t> ReadAccounts(Site& standby) {
   std::vector<Operation> reads = {MakeGet("transfers")};
-  for (size_t index = 0; index < kAccountCount; ++index) reads.push_back(MakeGet(FormatAccount(index)));
+  for (size_t index = 0; index < kAccountCount; ++index)
+    reads.push_back(MakeGet(FormatAccount(index)));
   const Result result = standby.Execute(std::move(reads));
   if (!result.is_committed()) return std::nullopt;
   int64_t sum = 0;
@@ -173,7 +178,8 @@ TEST(StandbyScenario, FollowsUnderFaultsWithConsistentReadsAndEndsEqualToItsSour
     standby.cluster.RunFor(5s);  // Past the expiry times in the backup.
     ASSERT_EQ(standby.Restore(history.backups), absl::OkStatus());
     standby.cluster.RunFor(2s);
-    EXPECT_EQ(standby.Execute({{.code = OpCode::kGetTtl, .key = "persisted"}}).results.at(0).number, 0);
+    EXPECT_EQ(standby.Execute({{.code = OpCode::kGetTtl, .key = "persisted"}}).results.at(0).number,
+              0);
     FaultInjector injector(standby.cluster, FaultProfile::kOverlapping);
     injector.Start();
     {
