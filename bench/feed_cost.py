@@ -14,9 +14,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from feed import FeedRun
 from pinned_cluster import PinnedCluster, add_cluster_arguments, parse_cores, start_pinned_cluster
 from reference import format_run
+
+from feed import FeedRun
 
 
 def run_phase(cluster: PinnedCluster, rate: int, is_on: bool) -> str:

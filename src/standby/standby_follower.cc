@@ -13,7 +13,8 @@
 namespace pairkv {
 namespace {
 
-// A read that ends within a block of the archive decodes it again, so one read fills several batches.
+// A read that ends within a block of the archive decodes it again, so one read fills several
+// batches.
 constexpr size_t kReadAheadBatchCount = 8;
 constexpr size_t kMinBatchBytes = 1024;
 
