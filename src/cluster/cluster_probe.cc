@@ -136,6 +136,11 @@ std::vector<absl::StatusOr<NodeStatus>> ClusterProbe::FetchStatuses(
   return QueryAll<NodeStatus>(addresses, StatusRequest{});
 }
 
+std::vector<absl::StatusOr<KeyStatistics>> ClusterProbe::FetchKeyStatistics(
+    const std::vector<std::string>& addresses) {
+  return QueryAll<KeyStatistics>(addresses, KeyStatisticsRequest{});
+}
+
 absl::StatusOr<std::vector<std::string>> ClusterProbe::FindControllers() {
   if (!settings_.controller_addresses.empty()) return settings_.controller_addresses;
   absl::Status error = absl::UnavailableError("there is no seed address");

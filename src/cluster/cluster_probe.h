@@ -9,6 +9,7 @@
 
 #include "cluster/connection_options.h"
 #include "protocol/client_messages.h"
+#include "protocol/key_statistics.h"
 
 namespace pairkv {
 
@@ -29,6 +30,9 @@ class ClusterProbe {
   std::vector<NodeId> ListUnavailableNodes(const ClusterMap& map, const std::vector<NodeId>& nodes);
   // Returns one result for each of `addresses`, in order. Needs Role::kAdmin.
   std::vector<absl::StatusOr<NodeStatus>> FetchStatuses(const std::vector<std::string>& addresses);
+  // The same. A node before format 5 closes the channel.
+  std::vector<absl::StatusOr<KeyStatistics>> FetchKeyStatistics(
+      const std::vector<std::string>& addresses);
   // Returns those of the settings, or else asks the seeds. Needs Role::kAdmin.
   absl::StatusOr<std::vector<std::string>> FindControllers();
 

@@ -14,7 +14,7 @@ namespace {
 
 using Json = StatusReport;
 
-constexpr size_t kHotKeyCount = 10;
+constexpr size_t kListedKeyCount = 10;
 constexpr Duration kControllerTimeout = std::chrono::seconds(2);
 
 // Without a controller, nothing marks a failed node as down in `map`.
@@ -115,21 +115,44 @@ Json DescribeNode(const NodeSummary& node, const absl::StatusOr<NodeStatus>& sta
   return item;
 }
 
+// Merges `keys` of `node` into `list`, which keeps those with the highest values of `field`.
+void MergeKeys(NodeId node, const std::vector<NodeStatus::Metric>& keys, const char* field,
+               Json& list) {
+  for (const NodeStatus::Metric& key : keys) {
+    list.push_back({{"key", absl::CHexEscape(key.name)}, {field, key.value}, {"node", node}});
+  }
+  std::stable_sort(list.begin(), list.end(), [field](const Json& left, const Json& right) {
+    return left[field] > right[field];
+  });
+  while (list.size() > kListedKeyCount) list.erase(list.size() - 1);
+}
+
 Json ListHotKeys(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
   Json hot_keys = Json::array();
   for (const absl::StatusOr<NodeStatus>& status : node_statuses) {
-    if (!status.ok()) continue;
-    for (const NodeStatus::Metric& key : status->hot_keys) {
-      hot_keys.push_back({{"key", absl::CHexEscape(key.name)},
-                          {"writes_per_second", key.value},
-                          {"node", status->member.node}});
-    }
+    if (status.ok()) MergeKeys(status->member.node, status->hot_keys, "writes_per_second", hot_keys);
   }
-  std::stable_sort(hot_keys.begin(), hot_keys.end(), [](const Json& left, const Json& right) {
-    return left["writes_per_second"] > right["writes_per_second"];
-  });
-  while (hot_keys.size() > kHotKeyCount) hot_keys.erase(hot_keys.size() - 1);
   return hot_keys;
+}
+
+// Asks only nodes that have just answered, so that a paused one adds no further delay.
+void CollectKeyStatistics(ClusterProbe& probe, const std::vector<std::string>& addresses,
+                          const std::vector<absl::StatusOr<NodeStatus>>& node_statuses,
+                          StatusReport& report) {
+  constexpr uint64_t kMinFormatVersion = 5;
+  std::vector<std::string> asked_addresses;
+  std::vector<NodeId> nodes;
+  for (size_t index = 0; index < addresses.size(); ++index) {
+    const absl::StatusOr<NodeStatus>& status = node_statuses[index];
+    if (!status.ok() || GetMetric(status->gauges, "format_version") < kMinFormatVersion) continue;
+    asked_addresses.push_back(addresses[index]);
+    nodes.push_back(status->member.node);
+  }
+  if (nodes.empty()) return;
+  const auto replies = probe.FetchKeyStatistics(asked_addresses);
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (replies[index].ok()) AddKeyStatistics(nodes[index], *replies[index], report);
+  }
 }
 
 Json SummarizeUndecided(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
@@ -191,6 +214,9 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"failover_count", cluster.failover_count},
                  {"undecided_transactions", SummarizeUndecided(node_statuses)},
                  {"hot_keys", ListHotKeys(node_statuses)},
+                 {"read_keys", Json::array()},
+                 {"contended_keys", Json::array()},
+                 {"large_keys", Json::array()},
                  {"recent_failovers", Json::array()},
                  {"confirmations", Json::array()},
                  {"refused_buckets", Json::array()},
@@ -227,6 +253,12 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
   return report;
 }
 
+void AddKeyStatistics(NodeId node, const KeyStatistics& statistics, StatusReport& report) {
+  MergeKeys(node, statistics.read_keys, "reads_per_second", report["read_keys"]);
+  MergeKeys(node, statistics.contended_keys, "conflicts_per_second", report["contended_keys"]);
+  MergeKeys(node, statistics.large_keys, "bytes", report["large_keys"]);
+}
+
 absl::StatusOr<StatusReport> CollectStatusReport(ClusterProbe& probe) {
   PAIRKV_TRY_VALUE(cluster, FetchClusterStatus(probe));
   std::erase_if(cluster.nodes, [](const auto& node) { return node.state == NodeState::kRemoved; });
@@ -235,6 +267,7 @@ absl::StatusOr<StatusReport> CollectStatusReport(ClusterProbe& probe) {
   for (const NodeSummary& node : cluster.nodes) addresses.push_back(node.address);
   const std::vector<absl::StatusOr<NodeStatus>> node_statuses = probe.FetchStatuses(addresses);
   StatusReport report = BuildStatusReport(cluster, node_statuses);
+  CollectKeyStatistics(probe, addresses, node_statuses, report);
   report["warnings"] =
       ListStatusWarnings(FetchAnyMap(probe, addresses, node_statuses), node_statuses);
   return report;

@@ -19,6 +19,8 @@ absl::StatusOr<StatusReport> CollectStatusReport(ClusterProbe& probe);
 // `node_statuses` is parallel to `cluster.nodes`.
 StatusReport BuildStatusReport(const ClusterStatus& cluster,
                                const std::vector<absl::StatusOr<NodeStatus>>& node_statuses);
+// `report` is from BuildStatusReport.
+void AddKeyStatistics(NodeId node, const KeyStatistics& statistics, StatusReport& report);
 
 }  // namespace pairkv
 

@@ -104,6 +104,10 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       if (channel.role() < Role::kAdmin || IsBacklogged()) return false;
       channel.Send(owner_.handler_.GetStatus());
       return true;
+    case MessageType::kKeyStatisticsRequest:
+      if (channel.role() < Role::kAdmin || IsBacklogged()) return false;
+      channel.Send(owner_.handler_.CollectKeyStatistics());
+      return true;
     default:
       return false;
   }

@@ -9,6 +9,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
 #include "node/session_buffers.h"
+#include "protocol/key_statistics.h"
 #include "policy/admission_controller.h"
 #include "policy/backlog_monitor.h"
 #include "protocol/request_deadline.h"
@@ -26,6 +27,7 @@ class ClientSessions final : public Responder,
     virtual void OnRequest(const Caller& caller, const Request& request) = 0;
     virtual void OnUnreachableReport(BucketId bucket, uint64_t session_id) = 0;
     virtual NodeStatus GetStatus() = 0;
+    virtual KeyStatistics CollectKeyStatistics() = 0;
   };
 
   ClientSessions(NodeContext& context, Handler& handler);

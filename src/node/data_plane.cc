@@ -1,5 +1,7 @@
 #include "node/data_plane.h"
 
+#include "node/large_keys.h"
+
 #include <algorithm>
 #include <utility>
 
@@ -136,6 +138,14 @@ void DataPlane::RunRequest(const Caller& caller, const Request& request) {
                              if (sessions_.IsConnected(caller))
                                transactions_.OnRequest(caller, delayed);
                            });
+}
+
+KeyStatistics DataPlane::CollectKeyStatistics() {
+  constexpr size_t kMaxKeyCount = 10;
+  KeyStatistics statistics =
+      transactions_.key_sampler().ListKeys(kMaxKeyCount, context_.GetUnixTimeMs());
+  statistics.large_keys = ListLargeKeys(context_.buckets, kMaxKeyCount);
+  return statistics;
 }
 
 void DataPlane::OnPeerReset(NodeId peer) {

@@ -47,6 +47,7 @@ class DataPlane final : private PeerNetwork::Handler,
     liveness_.OnUnreachableReport(bucket, session_id, sessions_.size());
   }
   NodeStatus GetStatus() override { return get_status_(); }
+  KeyStatistics CollectKeyStatistics() override;
 
   void RunRequest(const Caller& caller, const Request& request);
   bool OnLargePrepare(NodeId peer, std::string_view payload);

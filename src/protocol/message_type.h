@@ -23,6 +23,9 @@ enum class MessageType : uint8_t {
   kStatusReply = 15,
   kRequest = 17,
   kReply = 18,
+  // key_statistics.h
+  kKeyStatisticsRequest = 8,
+  kKeyStatisticsReply = 9,
   // request_deadline.h
   kRequestDeadline = 19,
   // replication/messages.h

@@ -74,8 +74,14 @@ Evaluation Evaluator::Evaluate(const BucketState& state, OperationSpan operation
     ResultView result{.found = key.exists(), .version = key.version()};
     result.log2_write_rate =
         write_rate_tracker_.Observe(operation.key, IsWrite(operation.code), now_ms);
+    if (!IsWrite(operation.code) && !IsCheck(operation.code)) {
+      key_sampler_.RecordRead(operation.key, now_ms);
+    }
     bool has_passed = true;
     ErrorCode error = EvaluateOnKey(operation, key, result, has_passed);
+    if (!has_passed && operation.code == OpCode::kCheckVersion) {
+      key_sampler_.RecordConflict(operation.key, now_ms);
+    }
     if (operation.code == OpCode::kHashGetAll) {
       overhead_bytes += key.field_count() * kReturnedFieldOverheadBytes;
     }

@@ -11,6 +11,7 @@
 #include "protocol/client_messages.h"
 #include "store/bucket_state.h"
 #include "store/staged_key.h"
+#include "store/key_sampler.h"
 #include "store/write_rate_tracker.h"
 
 namespace pairkv {
@@ -76,6 +77,7 @@ class Evaluator {
 
   WriteRateTracker& write_rate_tracker() { return write_rate_tracker_; }
   const WriteRateTracker& write_rate_tracker() const { return write_rate_tracker_; }
+  KeySampler& key_sampler() { return key_sampler_; }
 
  private:
   ErrorCode EvaluateOnKey(const OperationView& operation, StagedKey& key, ResultView& result,
@@ -107,6 +109,7 @@ class Evaluator {
   void Emit(StagedKey& key, const Mutation& mutation);
 
   WriteRateTracker write_rate_tracker_;
+  KeySampler key_sampler_;
 
   // The state of one evaluation; members so that their memory is reused.
   const BucketState* state_ = nullptr;  // Null in the incremental form.

@@ -141,14 +141,22 @@ void KeyTable::Apply(const Mutation& mutation, LogIndex version, std::string_vie
 }
 
 void KeyTable::AddValue(std::string_view key, const RecordView& view) {
-  byte_count_ += view.GetValueBytes();
+  const size_t value_bytes = view.GetValueBytes();
+  if (value_bytes >= kMinLargeValueBytes && value_bytes > largest_key_.byte_count &&
+      !IsTokenKey(key)) {
+    largest_key_.key = key;
+    largest_key_.byte_count = value_bytes;
+  }
+  byte_count_ += value_bytes;
   encoded_byte_count_ += ComputeEncodedBytes(key, view);
   memory_byte_count_ += EstimateMemoryBytes(key, view);
   field_count_ += view.GetFieldCount();
 }
 
 void KeyTable::SubtractValue(std::string_view key, const RecordView& view) {
-  byte_count_ -= view.GetValueBytes();
+  const size_t value_bytes = view.GetValueBytes();
+  if (value_bytes >= kMinLargeValueBytes && key == largest_key_.key) largest_key_.byte_count = 0;
+  byte_count_ -= value_bytes;
   encoded_byte_count_ -= ComputeEncodedBytes(key, view);
   memory_byte_count_ -= EstimateMemoryBytes(key, view);
   field_count_ -= view.GetFieldCount();

@@ -17,6 +17,11 @@ namespace pairkv {
 class KeyTable {
  public:
   using Expiries = absl::btree_set<std::pair<uint64_t, std::string>>;
+  struct LargeKey {
+    std::string key;
+    size_t byte_count = 0;  // Of its value; 0 if the table has no such key.
+  };
+  static constexpr size_t kMinLargeValueBytes = 4096;
 
   const RecordSet& records() const { return records_; }
   // Those of user keys are Unix times. Those of tokens are not; see transaction/token_clock.h.
@@ -38,6 +43,11 @@ class KeyTable {
   // The highest version at which a key was deleted.
   LogIndex last_delete_version() const { return last_delete_version_; }
   void set_last_delete_version(LogIndex version) { last_delete_version_ = version; }
+  // Returns the user key with the largest value, or null below kMinLargeValueBytes. After that key
+  // has shrunk or is deleted, a larger one takes its place only when it is written.
+  const LargeKey* FindLargestKey() const {
+    return largest_key_.byte_count > 0 ? &largest_key_ : nullptr;
+  }
   // Returns the stamp for kReturnAbsenceStamp.
   LogIndex WatchAbsentKey(std::string_view key) const;
   // Returns false if `encoded_stamp` is empty, or `key` has certainly not been deleted since.
@@ -100,6 +110,7 @@ class KeyTable {
   // Most requests read none of the later members.
   Expiries token_expiries_;
   mutable WatchedKeys watched_keys_;
+  LargeKey largest_key_;
 };
 
 }  // namespace pairkv

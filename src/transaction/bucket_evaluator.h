@@ -62,6 +62,7 @@ class BucketEvaluator {
   }
   WriteRateTracker& write_rate_tracker() { return evaluator_.write_rate_tracker(); }
   const WriteRateTracker& write_rate_tracker() const { return evaluator_.write_rate_tracker(); }
+  KeySampler& key_sampler() { return evaluator_.key_sampler(); }
   ReservedVersions& reserved_versions() { return reserved_versions_; }
   KeyCountMonitor& key_count_monitor() { return key_count_monitor_; }
   TokenClock& token_clock() { return token_clock_; }

@@ -81,6 +81,7 @@ std::string TransactionContext::EncodeConflict(const LockConflict& conflict,
   node.CountEvent("lock_conflicts");
   const AttemptId& owner = conflict.owner->entry.attempt;
   const std::string_view key = operations[conflict.operation_index].key;
+  evaluator.key_sampler().RecordConflict(key, node.GetUnixTimeMs());
   return EncodeToString(
       ConflictBody{.log2_write_rate = evaluator.GetWriteRate(key, /*is_write=*/true),
                    .owner_epoch = owner.epoch,

@@ -40,6 +40,7 @@ class TransactionLayer {
   const WriteRateTracker& write_rate_tracker() const {
     return context_.evaluator.write_rate_tracker();
   }
+  KeySampler& key_sampler() { return context_.evaluator.key_sampler(); }
   Duration GetOldestLockAge() const { return lock_monitor_.GetOldestLockAge(); }
 
  private:
