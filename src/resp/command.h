@@ -10,6 +10,7 @@
 
 #include "commands/command_table.h"
 #include "policy/script_throttle.h"
+#include "resp/backlog_scheduler.h"
 #include "resp/buffer_pool.h"
 #include "resp/command_parser.h"
 #include "resp/group_scheduler.h"
@@ -107,6 +108,7 @@ struct ServerState {
   LoadShedder shedder{options.shedding};
   uint64_t& shed_count = runtime.counters().Get("resp_overload_refusals");
   const DurationHistogram& iterations = runtime.counters().GetHistogram("event_loop_iteration");
+  BacklogScheduler backlog_scheduler{runtime, iterations};
   bool is_stopping = false;
   uint64_t command_count = 0;       // That ServerGroup::command_count lacks.
   double scan_buckets_per_key = 0;  // In the latest SCAN.

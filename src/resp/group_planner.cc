@@ -30,9 +30,9 @@ GroupPlanner::GroupPlanner(ServerState& server, TaskQueue& queue, Callback on_wa
               }) {}
 
 GroupPlanner::Choice GroupPlanner::PlanCall(QueuedTask& first, Duration timeout,
-                                            size_t max_value_count) {
+                                            size_t max_task_count, size_t max_value_count) {
   if (first.must_run_alone) return RunAlone{};
-  const Limits limits{timeout, max_task_count_, max_value_count};
+  const Limits limits{timeout, std::min(max_task_count, max_task_count_), max_value_count};
   if (server_.options.merge_reads_with_writes) return PlanGroup(first, ReadMode::kLock, limits);
   if (HasAlternatingWrites(first)) {
     Choice choice = PlanGroup(first, ReadMode::kValidate, limits);
@@ -83,7 +83,7 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
   };
   add_task(first);
   while (!is_blocked() && next != nullptr && call.batch.size() < limits.task_count &&
-         !next->must_run_alone && !next->is_refused && group.TryAddPlan(next->task.plan)) {
+         !next->must_run_alone && !next->is_refused && next->is_filtered == first.is_filtered && group.TryAddPlan(next->task.plan)) {
     add_task(*next);
     next = queue_.FindNextInGroup(first, position);
   }

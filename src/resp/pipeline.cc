@@ -11,6 +11,7 @@
 namespace pairkv::resp {
 namespace {
 
+const bool kNoFilter = getenv("NOFILTER") != nullptr; // TEMP
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(20);
 
 bool MayApply(const QueuedTask* queued) {
@@ -106,23 +107,24 @@ void Pipeline::StartTasks(bool is_stopping) {
   if (is_stopping) budget_.CancelRequest();
   budget_timer_.Stop();
   space_timer_.Stop();
-  while (!planner_.is_waiting() && !space_timer_.is_running()) {
+  while (!planner_.is_waiting() && !space_timer_.is_running() && !stale_blocks_.is_running()) {
     QueuedTask* first = queue_.FindStartableTask(GetMaxReplyBytes(server_));
-    if (first == nullptr) break;
-    StartTask(*first, is_stopping);
+    if (first == nullptr || !StartTask(*first, is_stopping)) break;
     if (budget_.is_waiting()) return budget_timer_.Start(deadlines_.ComputeMaxWait(*first));
   }
   budget_.CancelRequest();
 }
 
-void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
+bool Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const Plan& plan = first.task.plan;
   if (plan.GetWatchCheckCount() > 0 && plan.token.empty() && plan.watch_list->has_failed) {
-    return FailTask(first, {.outcome = Outcome::kCheckFailed});
+    FailTask(first, {.outcome = Outcome::kCheckFailed});
+    return true;
   }
   if (shedder_.TryRefuseWaitingTask(first)) {
     queue_.FinishTask(first, std::string(shedder_.GetRefusalReply()));
-    return on_progress_();
+    on_progress_();
+    return true;
   }
   const Duration timeout = deadlines_.ComputeTimeout(first);
   if (timeout == Duration() || is_stopping ||
@@ -131,8 +133,25 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
     // An earlier send of the same token or block may have applied.
     const bool is_unknown =
         !plan.token.empty() || (plan.has_writes && first.task.is_block_remainder);
-    return FailTask(first, {.outcome = is_unknown ? Outcome::kUnknown : Outcome::kUnavailable});
+    FailTask(first, {.outcome = is_unknown ? Outcome::kUnknown : Outcome::kUnavailable});
+    return true;
   }
+  // The others may be refused instead, or have no time left for a wait.
+  const bool is_scheduled = first.key_hashes.empty() && first.ticket == LoadShedder::kNoTicket &&
+                            !first.follows_timeout;
+  const size_t max_task_count =
+      is_scheduled ? backlog_account_.RequestCall(first.task.receive_time) : SIZE_MAX;
+  if (max_task_count == 0) return false;
+  if (const size_t task_count = is_scheduled && !kNoFilter ? stale_blocks_.StartPass(first, timeout, max_task_count) : 0) {
+    backlog_account_.BeginCall(task_count / 2);
+  } else {
+    StartAdmittedTask(first, timeout, max_task_count);
+  }
+  return true;
+}
+
+void Pipeline::StartAdmittedTask(QueuedTask& first, Duration timeout, size_t max_task_count) {
+  const Plan& plan = first.task.plan;
   if (first.task.query) return StartQuery(first, timeout);
   if (const size_t shortage_bytes = GetShortageBytes(first); shortage_bytes > 0) {
     server_.buffers.RecordShortage(shortage_bytes);
@@ -143,7 +162,7 @@ void Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
       !budget_.has_sample() && plan.value_count > 0 && server_.NeedsSuspectBucket(plan);
   if (first.is_outside_budget) return StartAlone(first, timeout);
   if (!budget_.TryAdmit(plan.value_count)) return;
-  GroupPlanner::Choice choice = planner_.PlanCall(first, timeout, budget_.GetMaxGroupValueCount());
+  GroupPlanner::Choice choice = planner_.PlanCall(first, timeout, max_task_count, budget_.GetMaxGroupValueCount());
   if (auto* group = std::get_if<GroupPlanner::RunGroup>(&choice)) {
     StartCall(std::move(*group));
   } else if (std::holds_alternative<GroupPlanner::RunAlone>(choice)) {
@@ -253,6 +272,7 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
 
 void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
+  if (call.batch[0]->key_hashes.empty()) backlog_account_.BeginCall(call.batch.size());
   bool may_write = false;
   size_t value_count = 0;
   const Time now = server_.runtime.GetTime();
@@ -310,6 +330,8 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   queue_.EndCall(batch);
   for (QueuedTask* queued : batch) queued->trace.RecordCallEnd(result);
   on_progress_();
+  if (batch[0]->key_hashes.empty())
+    backlog_account_.EndCall(result.is_committed() ? batch.size() : 0);
   if (batch[0]->task.plan.looks_up_token) return FailTask(*batch[0], result);
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||
@@ -326,6 +348,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   } else if (is_final) {
     FailTask(*batch[0], result);
   } else {
+    if (result.outcome == Outcome::kCheckFailed) stale_blocks_.RecordFailure();
     planner_.SplitBatch(batch, result);
   }
 }

@@ -10,6 +10,7 @@
 #include "resp/connection_shedder.h"
 #include "resp/group_planner.h"
 #include "resp/keyspace_reader.h"
+#include "resp/stale_block_filter.h"
 #include "resp/task_deadlines.h"
 #include "resp/unknown_writes.h"
 
@@ -49,7 +50,9 @@ class Pipeline {
 
  private:
   // Starts `first` with as many of the tasks after it as possible, refuses it, or begins to wait.
-  void StartTask(QueuedTask& first, bool is_stopping);
+  // Returns false if it waits for the BacklogScheduler.
+  bool StartTask(QueuedTask& first, bool is_stopping);
+  void StartAdmittedTask(QueuedTask& first, Duration timeout, size_t max_task_count);
   void StartQuery(QueuedTask& queued, Duration timeout);
   void StartAlone(QueuedTask& queued, Duration timeout);
   void StartCall(GroupPlanner::RunGroup call);
@@ -82,7 +85,15 @@ class Pipeline {
   ConnectionShedder shedder_{server_, queue_};
   TaskDeadlines deadlines_{server_};
   GroupPlanner planner_{server_, queue_, [this] { on_progress_(); }};
+  StaleBlockFilter stale_blocks_{
+      server_, queue_,
+      [this](QueuedTask& queued, const Result& result) { FailTask(queued, result); },
+      [this] {
+        on_progress_();
+        backlog_account_.EndCall(0);
+      }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
+  BacklogScheduler::Account backlog_account_{server_.backlog_scheduler, [this] { on_progress_(); }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   Timer space_timer_{server_.runtime, [this] { on_progress_(); }};
   // The reply of the latest write with values predicts the next. Empty before the first.

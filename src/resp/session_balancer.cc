@@ -11,7 +11,9 @@ void SessionBalancer::BalanceSessions() {
       entry->second->CancelMove();
   }
   if (server_.client.GetMap().bucket_count() == 0) return;
-  const double busy_share = MeasureBusyShare();
+  const double measured_share = MeasureBusyShare();
+  // The BacklogScheduler may keep an overloaded loop just below saturation.
+  const double busy_share = server_.backlog_scheduler.has_waiters() ? 1 : measured_share;
   const bool is_saturated = ServerGroup::IsSaturated(busy_share);
   uint64_t total_count = 0;
   std::vector<Candidate> candidates;

@@ -30,6 +30,7 @@ struct QueuedTask {
   Time call_time{};                // The start of the latest call that it was first in.
   bool is_outside_budget = false;  // That call is not charged to the ReplyBudget.
   bool must_run_alone = false;
+  bool is_filtered = false;  // A pass of the StaleBlockFilter has included it.
   uint8_t conflict_count = 0;
   bool follows_timeout = false;  // A call of the connection timed out while this was queued.
   bool is_refused = false;
@@ -77,7 +78,7 @@ class TaskQueue {
   void BeginCall(const Batch& batch);
   // Makes the tasks of `batch` wait again. Those that are not finished next will start again.
   void EndCall(const Batch& batch);
-  // `queued` waits, and its predecessors are done.
+  // `queued` waits. With Ordering::kKey, its predecessors are done.
   void FinishTask(QueuedTask& queued, std::string encoded_reply);
 
   std::deque<QueuedTask>& tasks() { return tasks_; }
