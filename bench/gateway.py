@@ -29,6 +29,7 @@ class Style:
     concurrency: int
     arguments: tuple[str, ...] = ()
     uses_socket: bool = False
+    uses_gateway: bool = True
 
 
 STYLES = {
@@ -40,6 +41,7 @@ STYLES = {
         1024, (ONE_CONNECTION, "--gateway-setup=CLIENT ORDERING KEY,CLIENT OVERLOAD REFUSE")
     ),
     "unloaded": Style(1),
+    "unloaded-native": Style(1, uses_gateway=False),
 }
 
 
@@ -64,7 +66,7 @@ def measure_style(cluster: PinnedCluster, specification: str) -> None:
     style, load_cores = STYLES[name], cluster.options.load_cores
     os.sched_setaffinity(0, load_cores[int(core_count) :])
     with start_gateway(cluster, style, load_cores[: int(core_count)]) as argument:
-        arguments = [argument, *style.arguments]
+        arguments = [argument, *style.arguments] if style.uses_gateway else []
         concurrency = f"--concurrency={style.concurrency * int(core_count)}"
         run = cluster.run_load(concurrency, "--warm-up=1.5", "--duration=2", *arguments)
         capacity, trade_ms = round(run["throughput"]), run["latency"]["trades"]["p50_ms"]

@@ -6,36 +6,36 @@
 namespace pairkv::resp {
 namespace {
 
-double Env(const char* n, double d) { const char* v = getenv(n); return v ? atof(v) : d; } // TEMP
 constexpr Duration kBacklogInterval = std::chrono::milliseconds(20);
-const Duration kMinBacklogAge(static_cast<int64_t>(1000 * Env("AGE", 25)));
-const Duration kMaxRunningWork(static_cast<int64_t>(1000 * Env("WORK", 8)));
+// A connection has a backlog if its next task has waited this long.
+constexpr Duration kMinBacklogAge = std::chrono::milliseconds(35);
 constexpr Duration kMaxBacklogWait = std::chrono::milliseconds(400);
-// The loop is saturated above the first share of its time, and has capacity to spare below the
-// second.
-const double kLimitedBusyShare = Env("HI", 0.85);
-const double kSpareBusyShare = Env("LO", 0.7);
-// Of the capacity, for the overdue waiters.
-constexpr double kOverdueShare = 0.04;
-// A smaller call would cost nearly as much.
-constexpr size_t kMinGrantedCount = 32;
-
-double ToSeconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+// Below this share of busy time the calls wait for the nodes, and not for each other.
+constexpr double kMinLimitedBusyShare = 0.6;
+// The lowest limit, and its rise in an interval: as numbers, and as shares of the backlogs.
+constexpr double kMinRunningLimit = 2;
+constexpr double kMinRunningShare = 0.2;
+constexpr double kMinStep = 0.25;
+constexpr double kStepShare = 0.006;
+// What all waiters together get in kMaxBacklogWait, or one task each.
+constexpr size_t kOverdueTaskCount = 512;
 
 }  // namespace
 
 BacklogScheduler::Account::~Account() {
-  CancelRequest();
-  EndCall(0);
+  CancelWait();
+  EndCall();
 }
 
 size_t BacklogScheduler::Account::RequestCall(Time receive_time) {
   if (granted_count_ > 0 || wait_) return granted_count_;
   const Time now = scheduler_.runtime_.GetTime();
-  if (now - receive_time < kMinBacklogAge) return kNoLimit;
+  const bool had_backlog = std::exchange(has_backlog_, now - receive_time >= kMinBacklogAge);
+  if (!has_backlog_) return kNoLimit;
   scheduler_.backlog_time_ = now;
   if (!scheduler_.interval_timer_.is_running()) scheduler_.StartInterval();
-  if (scheduler_.running_limit_ == kNoLimit) return kNoLimit;
+  if (!had_backlog) ++scheduler_.new_backlog_count_;
+  if (scheduler_.running_limit_ == kUnlimited) return kNoLimit;
   std::list<Account*>& waiters = scheduler_.waiters_by_start_time_;
   wait_ = {now, scheduler_.waiters_by_receive_time_.emplace(receive_time, this),
            waiters.insert(waiters.end(), this)};
@@ -44,53 +44,54 @@ size_t BacklogScheduler::Account::RequestCall(Time receive_time) {
   return 0;
 }
 
-void BacklogScheduler::Account::CancelRequest() {
+void BacklogScheduler::Account::BeginCall() {
+  CancelWait();
+  const bool is_small = granted_count_ > 0 && granted_count_ != kNoLimit;
+  granted_count_ = 0;
+  if (has_backlog_ && !is_small && !std::exchange(is_counted_, true)) ++scheduler_.running_count_;
+}
+
+void BacklogScheduler::Account::EndCall() {
+  if (!std::exchange(is_counted_, false)) return;
+  --scheduler_.running_count_;
+  scheduler_.DeferGrant();
+}
+
+void BacklogScheduler::Account::CancelWait() {
   if (!wait_) return;
   scheduler_.waiters_by_receive_time_.erase(wait_->by_receive_time);
   scheduler_.waiters_by_start_time_.erase(wait_->by_start_time);
   wait_.reset();
 }
 
-void BacklogScheduler::Account::BeginCall(size_t task_count) {
-  CancelRequest();
-  granted_count_ = 0;
-  running_count_ = task_count;
-  scheduler_.running_count_ += task_count;
-}
-
-void BacklogScheduler::Account::EndCall(size_t finished_count) {
-  scheduler_.running_count_ -= std::exchange(running_count_, 0);
-  scheduler_.finished_count_ += finished_count;
-  scheduler_.DeferGrant();
+void BacklogScheduler::Account::Grant(size_t task_count) {
+  CancelWait();
+  granted_count_ = task_count;
+  on_grant_();
 }
 
 void BacklogScheduler::StartInterval() {
   interval_start_time_ = runtime_.GetTime();
   interval_start_busy_time_ = iterations_.total_duration();
-  finished_count_ = 0;
+  new_backlog_count_ = 0;
   interval_timer_.Start(kBacklogInterval);
 }
 
 void BacklogScheduler::EndInterval() {
   const Time now = runtime_.GetTime();
   if (!has_waiters() && now - backlog_time_ > kMaxBacklogWait) {
-    running_limit_ = kNoLimit;
-    tasks_per_second_ = 0;
+    running_limit_ = kUnlimited;
     return;
   }
-  const double seconds = ToSeconds(now - interval_start_time_);
-  const double busy_share =
-      ToSeconds(iterations_.total_duration() - interval_start_busy_time_) / seconds;
-  // A limit that followed each fall of the rate would lower the rate further.
-  const double rate = static_cast<double>(finished_count_) / seconds;
-  tasks_per_second_ += (rate > tasks_per_second_ ? 0.5 : 0.05) * (rate - tasks_per_second_);
-  const size_t min_limit = std::max(
-      kMinGrantedCount, static_cast<size_t>(tasks_per_second_ * ToSeconds(kMaxRunningWork)));
-  if (busy_share >= kLimitedBusyShare) {
-    running_limit_ = running_limit_ == kNoLimit ? min_limit : std::max(min_limit, running_limit_ / 4 * 3);
-  } else if (busy_share < kSpareBusyShare && has_waiters()) {
-    // The running calls wait for the nodes, and not for this core.
-    running_limit_ = std::max(running_limit_, running_count_) * 3 / 2;
+  const bool is_busy = iterations_.total_duration() - interval_start_busy_time_ >=
+                       kMinLimitedBusyShare * (now - interval_start_time_);
+  const auto backlog_count = static_cast<double>(running_count_ + waiters_by_start_time_.size());
+  if (is_busy && new_backlog_count_ > 0) {
+    running_limit_ = std::max({std::min(running_limit_, static_cast<double>(running_count_)) / 2,
+                               kMinRunningShare * backlog_count, kMinRunningLimit});
+  } else if (has_waiters()) {
+    running_limit_ +=
+        is_busy ? std::max(kStepShare * backlog_count, kMinStep) : running_limit_;
   }
   StartInterval();
   GrantOverdueWaiters();
@@ -103,29 +104,20 @@ void BacklogScheduler::DeferGrant() {
   grant_timer_.Defer();
 }
 
-// The next grant follows this one's call, whose size is not known yet.
+// The next grant follows this one's call. A connection may not start one after all.
 void BacklogScheduler::GrantNewestBacklog() {
-  if (!has_waiters() || running_count_ >= running_limit_) return;
-  GrantCall(*waiters_by_receive_time_.rbegin()->second,
-            std::max(running_limit_ - running_count_, kMinGrantedCount));
+  if (!has_waiters() || static_cast<double>(running_count_ + 1) > running_limit_) return;
+  waiters_by_receive_time_.rbegin()->second->Grant(kNoLimit);
   DeferGrant();
 }
 
 void BacklogScheduler::GrantOverdueWaiters() {
   if (!has_waiters()) return;
-  const auto total_count =
-      static_cast<size_t>(kOverdueShare * tasks_per_second_ * ToSeconds(kMaxBacklogWait));
-  const size_t task_count = std::max<size_t>(total_count / waiters_by_start_time_.size(), 1);
-  while (has_waiters() && runtime_.GetTime() - waiters_by_start_time_.front()->wait_->start_time >=
-                              kMaxBacklogWait) {
-    GrantCall(*waiters_by_start_time_.front(), task_count);
+  const size_t task_count = std::max<size_t>(kOverdueTaskCount / waiters_by_start_time_.size(), 1);
+  const Time min_start_time = runtime_.GetTime() - kMaxBacklogWait;
+  while (has_waiters() && waiters_by_start_time_.front()->wait_->start_time <= min_start_time) {
+    waiters_by_start_time_.front()->Grant(task_count);
   }
-}
-
-void BacklogScheduler::GrantCall(Account& account, size_t task_count) {
-  account.CancelRequest();
-  account.granted_count_ = task_count;
-  account.on_grant_();
 }
 
 }  // namespace pairkv::resp

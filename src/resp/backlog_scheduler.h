@@ -3,6 +3,7 @@
 #ifndef PAIRKV_RESP_BACKLOG_SCHEDULER_H_
 #define PAIRKV_RESP_BACKLOG_SCHEDULER_H_
 
+#include <limits>
 #include <list>
 #include <map>
 #include <optional>
@@ -12,9 +13,10 @@
 namespace pairkv::resp {
 
 // Replies are in order, so a connection that gets less than it sends has only late ones, and equal
-// shares of an overloaded core make all replies late. So connections without a backlog never wait
-// here, and the others get the remaining capacity, the one with the newest backlog first. The one
-// that has waited longest still gets a small call in time, so every pipeline makes progress.
+// shares of an overloaded core make all replies late. So a connection without a backlog never waits
+// here. Of the others only a limited number have a call at a time, the newest backlogs first. The
+// limit falls whenever a further connection gets a backlog, and rises otherwise. Each waiter gets a
+// small call in time, so every pipeline makes progress.
 class BacklogScheduler {
  public:
   // One connection, which has one call at a time.
@@ -29,10 +31,8 @@ class BacklogScheduler {
 
     // Returns the most tasks for a call whose first task has `receive_time`, or 0 and waits.
     size_t RequestCall(Time receive_time);
-    void CancelRequest();
-    void BeginCall(size_t task_count);
-    // `finished_count` of the call's tasks have their replies.
-    void EndCall(size_t finished_count);
+    void BeginCall();
+    void EndCall();
 
    private:
     friend class BacklogScheduler;
@@ -43,11 +43,15 @@ class BacklogScheduler {
       std::list<Account*>::iterator by_start_time;
     };
 
+    void CancelWait();
+    void Grant(size_t task_count);
+
     BacklogScheduler& scheduler_;
     Callback on_grant_;
     std::optional<Wait> wait_;
     size_t granted_count_ = 0;  // For the next call. 0 while it waits.
-    size_t running_count_ = 0;
+    bool has_backlog_ = false;  // At the latest request.
+    bool is_counted_ = false;   // In `running_count_`.
   };
 
   // `iterations` has the durations of the loop's work.
@@ -58,6 +62,7 @@ class BacklogScheduler {
 
  private:
   static constexpr size_t kNoLimit = SIZE_MAX;
+  static constexpr double kUnlimited = std::numeric_limits<double>::infinity();
 
   void StartInterval();
   void EndInterval();
@@ -65,22 +70,20 @@ class BacklogScheduler {
   void DeferGrant();
   void GrantNewestBacklog();
   void GrantOverdueWaiters();
-  static void GrantCall(Account& account, size_t task_count);
 
   Runtime& runtime_;
   const DurationHistogram& iterations_;
   std::multimap<Time, Account*> waiters_by_receive_time_;
   std::list<Account*> waiters_by_start_time_;  // The same accounts.
-  size_t running_count_ = 0;                   // The sum over all accounts.
-  size_t running_limit_ = kNoLimit;            // Above it, no backlog starts a call.
-  double tasks_per_second_ = 0;                // Near the highest of the recent intervals.
+  size_t running_count_ = 0;                   // The full-size calls of connections with a backlog.
+  double running_limit_ = kUnlimited;  // At least 1.
 
-  // It runs while any connection has a backlog, and so while there is a limit.
+  // It runs while a connection has a backlog, and so while there is a limit.
   Timer interval_timer_{runtime_, [this] { EndInterval(); }};
   Time interval_start_time_{};
   Duration interval_start_busy_time_{};
-  size_t finished_count_ = 0;  // In the interval.
-  Time backlog_time_{};        // When a connection last had one.
+  size_t new_backlog_count_ = 0;  // In the interval.
+  Time backlog_time_{};           // When a connection last had one.
   Timer grant_timer_{runtime_, [this] { GrantNewestBacklog(); }};
   uint64_t& wait_count_ = runtime_.counters().Get("resp_backlog_waits");
 };

@@ -11,7 +11,6 @@
 namespace pairkv::resp {
 namespace {
 
-const bool kNoFilter = getenv("NOFILTER") != nullptr; // TEMP
 constexpr Duration kSpacePollInterval = std::chrono::milliseconds(20);
 
 bool MayApply(const QueuedTask* queued) {
@@ -142,8 +141,8 @@ bool Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   const size_t max_task_count =
       is_scheduled ? backlog_account_.RequestCall(first.task.receive_time) : SIZE_MAX;
   if (max_task_count == 0) return false;
-  if (const size_t task_count = is_scheduled && !kNoFilter ? stale_blocks_.StartPass(first, timeout, max_task_count) : 0) {
-    backlog_account_.BeginCall(task_count / 2);
+  if (is_scheduled && stale_blocks_.TryStartPass(first, timeout, max_task_count)) {
+    backlog_account_.BeginCall();
   } else {
     StartAdmittedTask(first, timeout, max_task_count);
   }
@@ -272,7 +271,7 @@ void Pipeline::StartAlone(QueuedTask& queued, Duration timeout) {
 
 void Pipeline::StartCall(GroupPlanner::RunGroup call) {
   queue_.BeginCall(call.batch);
-  if (call.batch[0]->key_hashes.empty()) backlog_account_.BeginCall(call.batch.size());
+  if (call.batch[0]->key_hashes.empty()) backlog_account_.BeginCall();
   bool may_write = false;
   size_t value_count = 0;
   const Time now = server_.runtime.GetTime();
@@ -331,7 +330,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   for (QueuedTask* queued : batch) queued->trace.RecordCallEnd(result);
   on_progress_();
   if (batch[0]->key_hashes.empty())
-    backlog_account_.EndCall(result.is_committed() ? batch.size() : 0);
+    backlog_account_.EndCall();
   if (batch[0]->task.plan.looks_up_token) return FailTask(*batch[0], result);
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||

@@ -90,7 +90,7 @@ class Pipeline {
       [this](QueuedTask& queued, const Result& result) { FailTask(queued, result); },
       [this] {
         on_progress_();
-        backlog_account_.EndCall(0);
+        backlog_account_.EndCall();
       }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   BacklogScheduler::Account backlog_account_{server_.backlog_scheduler, [this] { on_progress_(); }};

@@ -10,7 +10,8 @@ namespace {
 constexpr size_t kMinFilteredBlockCount = 12;
 constexpr size_t kMaxFilteredBlockCount = 128;
 
-// Returns how many checks of a version start `plan`. A check for version 0 can hold again.
+// Returns how many checks of a key's version start `plan`. A check for version 0 can hold again.
+// Only a token makes it safe to run a block twice.
 size_t CountLeadingVersionChecks(const Plan& plan) {
   if (!plan.has_writes || plan.token.empty() || plan.watch_list || !plan.retry_conflicts) return 0;
   const auto end = std::ranges::find_if(plan.operations, [](const Operation& operation) {
@@ -22,11 +23,11 @@ size_t CountLeadingVersionChecks(const Plan& plan) {
 
 }  // namespace
 
-size_t StaleBlockFilter::StartPass(QueuedTask& first, Duration timeout, size_t max_task_count) {
+bool StaleBlockFilter::TryStartPass(QueuedTask& first, Duration timeout, size_t max_task_count) {
   const RespTuning& tuning = server_.options.tuning;
   if (remaining_pass_count_ == 0 || first.is_filtered || first.task.query ||
       timeout < tuning.late_call_timeout + 2 * tuning.stall_timeout) {
-    return 0;
+    return false;
   }
   std::vector<QueuedTask*> tasks;
   std::vector<std::pair<QueuedTask*, size_t>> blocks;
@@ -40,13 +41,13 @@ size_t StaleBlockFilter::StartPass(QueuedTask& first, Duration timeout, size_t m
     if (check_count > 0) blocks.emplace_back(queued, check_count);
   }
   --remaining_pass_count_;
-  if (blocks.size() < kMinFilteredBlockCount) return 0;
+  if (blocks.size() < kMinFilteredBlockCount) return false;
   server_.runtime.counters().Increment("resp_stale_block_passes");
   pass_ = std::make_shared<size_t>(0);
   stall_timer_.Start(tuning.stall_timeout);
   for (QueuedTask* queued : tasks) queued->is_filtered = true;
   for (const auto& [block, check_count] : blocks) ReadVersions(*block, check_count);
-  return tasks.size();
+  return true;
 }
 
 // One read of several buckets would have to lock their keys to confirm a failure.

@@ -30,8 +30,7 @@ class StaleBlockFilter {
   void RecordFailure() { remaining_pass_count_ = kMaxEmptyPassCount; }
   // Starts a pass if that is useful before a call of at most `max_task_count` tasks. `first` is the startable
   // task, has Ordering::kConnection, and has `timeout` left.
-  // Returns the number of tasks in the pass, or 0.
-  size_t StartPass(QueuedTask& first, Duration timeout, size_t max_task_count);
+  bool TryStartPass(QueuedTask& first, Duration timeout, size_t max_task_count);
   // Meanwhile no task may start or finish, because the pass has pointers to them.
   bool is_running() const { return pass_ != nullptr; }
 
