@@ -130,7 +130,8 @@ void MergeKeys(NodeId node, const std::vector<NodeStatus::Metric>& keys, const c
 Json ListHotKeys(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
   Json hot_keys = Json::array();
   for (const absl::StatusOr<NodeStatus>& status : node_statuses) {
-    if (status.ok()) MergeKeys(status->member.node, status->hot_keys, "writes_per_second", hot_keys);
+    if (status.ok())
+      MergeKeys(status->member.node, status->hot_keys, "writes_per_second", hot_keys);
   }
   return hot_keys;
 }

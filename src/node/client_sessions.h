@@ -9,9 +9,9 @@
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
 #include "node/session_buffers.h"
-#include "protocol/key_statistics.h"
 #include "policy/admission_controller.h"
 #include "policy/backlog_monitor.h"
+#include "protocol/key_statistics.h"
 #include "protocol/request_deadline.h"
 #include "transaction/responder.h"
 

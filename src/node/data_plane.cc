@@ -1,10 +1,9 @@
 #include "node/data_plane.h"
 
-#include "node/large_keys.h"
-
 #include <algorithm>
 #include <utility>
 
+#include "node/large_keys.h"
 #include "protocol/incarnation_tags.h"
 
 namespace pairkv {

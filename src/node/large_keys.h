@@ -9,7 +9,8 @@
 
 namespace pairkv {
 
-// Returns KeyTable::FindLargestKey of the primaries in `buckets`, with its bytes, the largest first.
+// Returns KeyTable::FindLargestKey of the primaries in `buckets`, with its bytes, the largest
+// first.
 std::vector<NodeStatus::Metric> ListLargeKeys(const BucketTable& buckets, size_t max_count);
 
 }  // namespace pairkv

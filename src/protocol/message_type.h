@@ -24,8 +24,8 @@ enum class MessageType : uint8_t {
   kRequest = 17,
   kReply = 18,
   // key_statistics.h
-  kKeyStatisticsRequest = 8,
-  kKeyStatisticsReply = 9,
+  kKeyStatisticsRequest = 110,
+  kKeyStatisticsReply = 111,
   // request_deadline.h
   kRequestDeadline = 19,
   // replication/messages.h

@@ -90,8 +90,7 @@ void BacklogScheduler::EndInterval() {
     running_limit_ = std::max({std::min(running_limit_, static_cast<double>(running_count_)) / 2,
                                kMinRunningShare * backlog_count, kMinRunningLimit});
   } else if (has_waiters()) {
-    running_limit_ +=
-        is_busy ? std::max(kStepShare * backlog_count, kMinStep) : running_limit_;
+    running_limit_ += is_busy ? std::max(kStepShare * backlog_count, kMinStep) : running_limit_;
   }
   StartInterval();
   GrantOverdueWaiters();

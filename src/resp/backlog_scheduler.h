@@ -76,7 +76,7 @@ class BacklogScheduler {
   std::multimap<Time, Account*> waiters_by_receive_time_;
   std::list<Account*> waiters_by_start_time_;  // The same accounts.
   size_t running_count_ = 0;                   // The full-size calls of connections with a backlog.
-  double running_limit_ = kUnlimited;  // At least 1.
+  double running_limit_ = kUnlimited;          // At least 1.
 
   // It runs while a connection has a backlog, and so while there is a limit.
   Timer interval_timer_{runtime_, [this] { EndInterval(); }};

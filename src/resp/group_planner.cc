@@ -83,7 +83,8 @@ GroupPlanner::Choice GroupPlanner::PlanGroup(QueuedTask& first, ReadMode read_mo
   };
   add_task(first);
   while (!is_blocked() && next != nullptr && call.batch.size() < limits.task_count &&
-         !next->must_run_alone && !next->is_refused && next->is_filtered == first.is_filtered && group.TryAddPlan(next->task.plan)) {
+         !next->must_run_alone && !next->is_refused && next->is_filtered == first.is_filtered &&
+         group.TryAddPlan(next->task.plan)) {
     add_task(*next);
     next = queue_.FindNextInGroup(first, position);
   }

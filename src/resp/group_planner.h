@@ -30,7 +30,8 @@ class GroupPlanner {
   GroupPlanner(ServerState& server, TaskQueue& queue, Callback on_wake);
 
   // `first` is the queue's startable task. A group reads at most `max_value_count` values.
-  Choice PlanCall(QueuedTask& first, Duration timeout, size_t max_task_count, size_t max_value_count);
+  Choice PlanCall(QueuedTask& first, Duration timeout, size_t max_task_count,
+                  size_t max_value_count);
   bool is_waiting() const { return waiter_.is_waiting(); }
   // Returns whether a group has met the keys of another connection since the previous call.
   bool TakeHasWaited() { return std::exchange(has_waited_, false); }

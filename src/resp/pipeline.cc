@@ -136,8 +136,8 @@ bool Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
     return true;
   }
   // The others may be refused instead, or have no time left for a wait.
-  const bool is_scheduled = first.key_hashes.empty() && first.ticket == LoadShedder::kNoTicket &&
-                            !first.follows_timeout;
+  const bool is_scheduled =
+      first.key_hashes.empty() && first.ticket == LoadShedder::kNoTicket && !first.follows_timeout;
   const size_t max_task_count =
       is_scheduled ? backlog_account_.RequestCall(first.task.receive_time) : SIZE_MAX;
   if (max_task_count == 0) return false;
@@ -161,7 +161,8 @@ void Pipeline::StartAdmittedTask(QueuedTask& first, Duration timeout, size_t max
       !budget_.has_sample() && plan.value_count > 0 && server_.NeedsSuspectBucket(plan);
   if (first.is_outside_budget) return StartAlone(first, timeout);
   if (!budget_.TryAdmit(plan.value_count)) return;
-  GroupPlanner::Choice choice = planner_.PlanCall(first, timeout, max_task_count, budget_.GetMaxGroupValueCount());
+  GroupPlanner::Choice choice =
+      planner_.PlanCall(first, timeout, max_task_count, budget_.GetMaxGroupValueCount());
   if (auto* group = std::get_if<GroupPlanner::RunGroup>(&choice)) {
     StartCall(std::move(*group));
   } else if (std::holds_alternative<GroupPlanner::RunAlone>(choice)) {
@@ -329,8 +330,7 @@ void Pipeline::HandleResult(const Batch& batch, const Result& result, bool is_fi
   queue_.EndCall(batch);
   for (QueuedTask* queued : batch) queued->trace.RecordCallEnd(result);
   on_progress_();
-  if (batch[0]->key_hashes.empty())
-    backlog_account_.EndCall();
+  if (batch[0]->key_hashes.empty()) backlog_account_.EndCall();
   if (batch[0]->task.plan.looks_up_token) return FailTask(*batch[0], result);
   const bool is_conflict_retried = batch.size() == 1 && batch[0]->task.plan.retry_conflicts;
   const bool is_stalled = result.outcome == Outcome::kUnavailable || result.is_unknown() ||

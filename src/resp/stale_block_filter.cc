@@ -58,8 +58,7 @@ void StaleBlockFilter::ReadVersions(QueuedTask& block, size_t check_count) {
     const Operation& check = block.task.plan.operations[index];
     Execute({{.code = OpCode::kGetType, .key = check.key}},
             {.timeout = server_.options.tuning.stall_timeout},
-            [this, &block, checked_version = check.number,
-             is_stale](const Result& result) {
+            [this, &block, checked_version = check.number, is_stale](const Result& result) {
               if (result.is_committed() &&
                   std::cmp_greater(result.results[0].version, checked_version) &&
                   !std::exchange(*is_stale, true)) {

@@ -28,8 +28,8 @@ class StaleBlockFilter {
 
   // A group has failed a check.
   void RecordFailure() { remaining_pass_count_ = kMaxEmptyPassCount; }
-  // Starts a pass if that is useful before a call of at most `max_task_count` tasks. `first` is the startable
-  // task, has Ordering::kConnection, and has `timeout` left.
+  // Starts a pass if that is useful before a call of at most `max_task_count` tasks. `first` is the
+  // startable task, has Ordering::kConnection, and has `timeout` left.
   bool TryStartPass(QueuedTask& first, Duration timeout, size_t max_task_count);
   // Meanwhile no task may start or finish, because the pass has pointers to them.
   bool is_running() const { return pass_ != nullptr; }

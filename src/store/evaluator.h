@@ -10,8 +10,8 @@
 #include "absl/container/flat_hash_map.h"
 #include "protocol/client_messages.h"
 #include "store/bucket_state.h"
-#include "store/staged_key.h"
 #include "store/key_sampler.h"
+#include "store/staged_key.h"
 #include "store/write_rate_tracker.h"
 
 namespace pairkv {
