@@ -46,6 +46,33 @@ The user code is flat. Its largest entries are `memmove` and the allocator, with
 The same comparison with eight nodes on a 32-core machine gave 19.5-22.6 for 8d9099d, and only 7.5-8.4 now. Its host withheld about as much CPU time as it granted to the new runs, whose other figures
 varied fourfold. I suspect the spinning of the eight nodes, but have not shown it. **It needs repeating on a quiet machine.** So does the unloaded guarded trade: a gateway added -0.2, 0.4 and 3.0 ms there, and 0.7-1.6 ms at 8d9099d.
 
+It was repeated with eight nodes on a 32-core host, which withheld CPU time in the first two runs and none in the third. The nodes of each row are of the gateway's release.
+
+| | Three runs |
+| --- | --- |
+| Pool, TCP, 8d9099d | 23.6, 24.3, 28.0 |
+| Pool, TCP | 19.4, 28.1, 27.9 |
+| Pool, Unix socket | 42.4, 46.3, 52.0 |
+| One connection each, with `CLIENT ORDERING KEY` | 87.7, 70.7, 103.6 |
+| Median of an unloaded guarded trade in ms: gateway with a token; native without | 1.08, 2.48, 0.92; 0.92, 2.88, 0.65 |
+
+So a pool is as fast as at 8d9099d, and a gateway adds 0.27 ms on the quiet host. A new profile of a pool had 58% in the kernel, 44% in `send` alone. At 28,000 operations per second that is
+21 us for 1.6 `recv` and 1.6 `send` calls, so the limit without any user code is 48,000. No user function had more than 1.9%.
+
+### With faults
+
+`bench/scripted_trades.py main`, 8 nodes with `--spin-us 0`, 8 default gateways, 1,000 clients, 2M accounts, 50,000 operations per second for 24 s, with a kill, a pause, a partition and an empty disk.
+All six audits were exact. The host withheld a third of the CPU time in the first pair of runs.
+
+| | Versioned | Scripted |
+| --- | --- | --- |
+| Late trades | 15%, 0.0013%, 0.0008% | 1.1%, 0.17%, 0% |
+| Server CPU for each operation, us | 112, 144, 144 | 128, 140, 141 |
+| Gateway CPU, us | 125, 115, 115 | 88, 88, 87 |
+
+The 0.17% misses the goal of 0.01%, and is not traced. Saturated nodes still need more for scripts: 16.8 us against 12.7 in one native closed loop. At 30,000 operations per second the largest
+differences of their profiles are `memmove` with 0.8 points and Lua's string table with 0.5, so no local change would close that gap.
+
 ### Other uses
 
 `bench/resp_benchmark.py`, one run each, per second. Both gateways have two cores and the same four nodes. Valkey has one copy, and all logs are in memory.

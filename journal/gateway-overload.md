@@ -33,14 +33,13 @@ One gateway core, 10 clients, single runs on a shared machine whose speed varied
 | A larger backlog, for fuller batches | It was slower. With 20,000 queued requests one took 25 us instead of 8-10, in cache misses |
 | Huge pages against those misses | 101 and 108, against 89 and 105. Within the noise |
 | Every connection with a full queue is a bulk | Ten stock connections at 1.5x filled theirs before the overload was found: 0 |
-| The same test for connections in the default ordering | An independent test sent one pipeline command by command, and got `-TRYAGAIN`, against the promise of 0.2.1. The two cannot be told apart, so such connections are never refused, and their overload still makes everything late |
+| The same test for connections in the default ordering | An independent test sent one pipeline command by command, and got `-TRYAGAIN`, against the promise of 0.2.1. The two cannot be told apart, so such connections are never refused; see [below](#the-default-ordering) |
 | Refusing stock tokens with `-UNKNOWN`, once refusing all else is not enough | 2 and then 0 at 3x, against 76-89 without such refusals |
 | [`BacklogMonitor`](admission.md#the-client), to spare a large closed loop | Not built. It needs 0.75 s, and it cannot count arrivals that wait in a socket. So multiplexed callers with over 100 ms of work in flight are refused, although their number is constant |
 
 ## Results
 
 One gateway core and ten clients, single runs on a shared machine. Thousands of operations per second that were on time, after the first half second; the trades are scaled by five.
-A pool without that command is not refused, and collapses as before.
 
 | Clients | Peak | About 1.5x: all; trades | About 3x: all; trades |
 | --- | --- | --- | --- |
@@ -56,4 +55,37 @@ A pool without that command is not refused, and collapses as before.
 | Replies are in order, so a refusal waits for the admitted requests before it | Its median is 24-40 ms. A backlog of 3-6 ms gave 11-22 ms, and 63-71 at 2.5x |
 | Writes with tokens from stock libraries are all admitted | They leave the reads of a trade little |
 | The reads of a trade on three pooled connections are handled in different iterations | They often get different decisions, and 640 connections take about 10 ms of system calls for each round |
-| Several connections in the default ordering are limited by each other's conflicts | Their core is idle, so nothing is refused, and everything is late from about 28 on |
+
+## The default ordering
+
+Nothing may be refused, and replies are in order. So a connection that gets less than it sends has only late replies, and any goodput at 3x needs *unequal* shares.
+There were two collapses. All figures are single runs on a shared machine, with one gateway core and three or four nodes.
+
+**Failed checks.** A longer backlog has more outdated versions, and each failed block cost its connection about five synced round trips in a row. I had blamed conflicts between the connections,
+but a collapsed run had 94 conflicts and 3,649 split groups. Versions only grow, so a block that starts by checking for an older version fails at any position. `StaleBlockFilter` reads the
+versions of up to 128 queued blocks, and runs the outdated ones concurrently.
+
+| Ten connections, closed loop | Without | With |
+| --- | --- | --- |
+| One read of all checks of a block; 8,192 callers; beside another test | 19,600 ops/s | 29,000. A failed read of several buckets locks its keys |
+| **One read for each key**; 4,096 callers | 31,700 | 56,000 |
+
+**Equal shares.** `BacklogScheduler` delays only connections whose next command has waited 35 ms, and serves the newest backlog first. Goodput in percent of the stated peak, in three consecutive seconds.
+
+| Limit on the backlogs | 40 connections | Pools of 64 that pipeline, 3 x 27,000: keys; trades |
+| --- | --- | --- |
+| None | Not run. Ten connections at 3 x 50,000: 51, 0, 0 | 29, 17, 4; 1, 0, 0 |
+| Running tasks, 8 ms of work ("Keep connections in the default ordering on time") | 2 x 75,000: 71, 24, 16. Every call stayed slow, so further connections fell behind | 124, 91, 73; 18, 4, 3 |
+| Running calls, from 2, halved at each new backlog | 2 x 75,000: 53, 54, 55 with a threshold of 25 ms; 95, 89, 89 with 40 ms | 16, 10, 9; 1, 0, 0 |
+| **The same, from a share of the backlogs** | 3 x 60,000, a tenth, 35 ms: 80, 66, 66 | A quarter, 25 ms: 92, 96, 95; 1, 0, 0 |
+
+The constants, a fifth and 35 ms, lie between those runs. With them, 40 connections at 3x on eight nodes of a quiet 32-core host gave 107, 76, 74 for keys and 86, 75, 75 for trades.
+Two runs on a starved host gave 75, 20, 0 of 19,500 and 170, 147, 137 of 7,800.
+
+**The goal of 90% is missed,** and the price is that the oldest backlogs almost stop. Bulk pipelines have not been timed since.
+
+| What stands in the way | Evidence |
+| --- | --- |
+| Ten connections at 3x each send about as much as one can carry, so none catches up | 0 from the second second on, in every variant. At 1.5x: 116, 75, 65 |
+| A trade through an exhausted pool needs four connections that are on time | 0-4% of the trades |
+| A backlog must be served after the overload | Trades were still late 3 s later |

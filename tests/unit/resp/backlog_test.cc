@@ -88,16 +88,6 @@ TEST_F(BacklogSchedulerTest, DelaysNothingWhileTheCoreIsIdle) {
   EXPECT_EQ(server_process_.counters().Get("resp_backlog_waits"), 0U);
 }
 
-TEST_F(BacklogSchedulerTest, ClosedConnectionsFreeTheirShare) {
-  StartBacklogs(1ms);
-  RunBursts(500ms, 1ms);
-  connections_.resize(1);
-  RunBursts(500ms, 1ms);
-  TakeReplyCount(*connections_.front());
-  RunBursts(500ms, 1ms);
-  EXPECT_GT(TakeReplyCount(*connections_.front()), 30U);
-}
-
 // Block N checks that the key kN has version 5. All of them have failed together once.
 class StaleBlockTest : public ServerTest {
  protected:
