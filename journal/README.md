@@ -88,7 +88,8 @@ the present.
 - [gateway-cpu](gateway-cpu.md): the system calls of a request, Unix sockets, and the end of read reservations
 - [gateway-threads](gateway-threads.md): several cores behind one port
 - [shards](shards.md): one command and one process for each core
-- [gateway-overload](gateway-overload.md): which requests a saturated gateway may refuse
+- [gateway-overload](gateway-overload.md): which requests a saturated gateway may refuse, and which connections it serves first
+- [key-statistics](key-statistics.md): the most-read, contended and largest keys in `status`
 - [unlocked-reads](unlocked-reads.md): merging reads with writes without locking the reads
 - [pipelines-on-hot-keys](pipelines-on-hot-keys.md): pipelines and `WATCH` trades that share keys
 - [token-requests](token-requests.md): issue times, tokens in one round, and format 5
