@@ -27,8 +27,8 @@ def restart_with_slow_disk(cluster: Cluster, flag_file: Path) -> None:
     cluster.run("cluster", "stop-node", SLOW_NODE)
     environment = {**os.environ, "LD_PRELOAD": str(library), "SLOW_DISK_FLAG": str(flag_file)}
     environment["ASAN_OPTIONS"] = os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
-    command = [PAIRKV, "cluster", "start-node", str(SLOW_NODE), "--dir", cluster.directory]
-    subprocess.run(command, env=environment, check=True)
+    arguments = ["cluster", "start-node", str(SLOW_NODE), "--dir", str(cluster.directory)]
+    subprocess.run([PAIRKV, *arguments], env=environment, check=True)
     cluster.wait_until_balanced()
 
 
