@@ -96,6 +96,17 @@ differences of their profiles are `memmove` with 0.8 points and Lua's string tab
 The last row lost 17%, probably with the read reservations. The last three are the worst gaps, and none is fixed: their writers wait for each other's synced round trips, not for a core.
 One connection in the default ordering, as a plain ioredis has, carries 16,000-28,000 operations per second of the main job. Ten of them together carry no more, with the gateway 43% busy.
 
+A later comparison ran both gateways on the cores of their three nodes, so it is noisy. Single runs of a bulk load, mixed and `MULTI` pipelines, `MGET`, `HSET`, `GET` on 500 connections and `SET` of 100 KB were
+between 5% slower and 22% faster than at 8d9099d. These rows were slower in that run, and none is traced:
+
+| Thousands per second | Gateway of 8d9099d | Now |
+| --- | --- | --- |
+| `SET`, 500 x 16 | 95, 59, 59 | 64, 49, 55 |
+| `SETEX`, 50 x 16 | 55 | 44 |
+| `TTL`, 50 x 16 | 208, 117, 145 | 123, 182, 185 |
+| `HGETALL` of 1,000 fields; the hash was probably absent in the last two runs | 2.6, 12.0, 12.3 | 2.0, 9.5, 12.1 |
+| `GET` of 100 KB; the same | 6.6, 20.8, 22.6 | 4.7, 23.1, 20.3 |
+
 ## Read reservations
 
 A `GETV` or `WATCH` of a hot key used to [wait in the key's queue](bugs/bug-u8-resp-hot-keys.md). That raised such trades from 32 to 41 per second on a slow disk, cut concurrent native updates from 219 to 37,

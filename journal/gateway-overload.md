@@ -82,7 +82,7 @@ versions of up to 128 queued blocks, and runs the outdated ones concurrently.
 The constants, a fifth and 35 ms, lie between those runs. With them, 40 connections at 3x on eight nodes of a quiet 32-core host gave 107, 76, 74 for keys and 86, 75, 75 for trades.
 Two runs on a starved host gave 75, 20, 0 of 19,500 and 170, 147, 137 of 7,800.
 
-**The goal of 90% is missed,** and the price is that the oldest backlogs almost stop. Bulk pipelines have not been timed since.
+**The goal of 90% is missed,** and the price is that the oldest backlogs almost stop. `SET` on 500 connections of 16 gave 49,000 and 55,000 per second with both changes, and 55,000 and 51,000 without.
 
 | What stands in the way | Evidence |
 | --- | --- |
