@@ -46,6 +46,13 @@ bool ClientSessions::Session::IsBacklogged() {
   return true;
 }
 
+void ClientSessions::Session::PrefetchChannel() const {
+  // The fields for sending are at the start of a Channel, and throughout a connection.
+  constexpr size_t kConnectionBytes = 7 * kCacheLineBytes;
+  PrefetchBytes(channel_.get(), kCacheLineBytes);
+  PrefetchBytes(connection_, kConnectionBytes);
+}
+
 void ClientSessions::Session::OnDrained(Channel& channel) {
   awaits_drain_ = false;
   channel.connection().SetReadingPaused(is_input_paused_);
@@ -114,6 +121,7 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
 }
 
 void ClientSessions::Session::OnClose(Channel& /*channel*/, const absl::Status& /*reason*/) {
+  owner_.SendQueuedReplies();
   owner_.Close(id_);
 }
 
@@ -219,20 +227,39 @@ void ClientSessions::Adopt(std::unique_ptr<Channel> channel) {
 
 void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::string_view body,
                              const ReadPoint& read_point) {
-  const auto iterator = sessions_.find(caller.session_id);
-  if (iterator == sessions_.end()) return;
-  if (body.size() > kSmallMessageBytes) [[unlikely]] {
+  const bool is_large = body.size() > kSmallMessageBytes;
+  if (is_large) [[unlikely]] {
+    if (!IsConnected(caller)) return;
     // Only a page of keys that all have the same hash can be this large.
     if (body.size() > kMaxFrameBytes / 2) {
       return Respond(caller, {ReplyCode::kInvalid, ErrorCode::kResultTooLarge}, {}, {});
     }
+    SendQueuedReplies();
     buffers_.MakeRoomForReply(caller.session_id, body.size());
   }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
-  iterator->second->SendReply(Reply{caller.request_id, verdict.code, verdict.error,
-                                    verdict.failed_index, read_point.settled_distance,
-                                    read_point.read_stamp, context_.map.version(),
-                                    context_.GetNodeTimeMs(), body});
+  const Reply reply{caller.request_id, verdict.code, verdict.error,
+                    verdict.failed_index, read_point.settled_distance,
+                    read_point.read_stamp, context_.map.version(),
+                    context_.GetNodeTimeMs(), body};
+  if (is_large) return sessions_.at(caller.session_id)->SendReply(reply);
+  sessions_.prefetch(caller.session_id);
+  replies_.AddReply(caller.session_id, reply);
+  replies_.is_full() ? SendQueuedReplies() : reply_timer_.Defer();
+}
+
+// Each loop reads what the previous one has requested.
+void ClientSessions::SendQueuedReplies() {
+  absl::InlinedVector<std::pair<Session*, const Reply*>, ReplyQueue::kMaxItemCount> sends;
+  for (const auto& [session_id, reply] : replies_.ListReplies()) {
+    if (const auto session = sessions_.find(session_id); session != sessions_.end()) {
+      PrefetchObject(session->second.get());
+      sends.emplace_back(session->second.get(), &reply);
+    }
+  }
+  for (const auto& [session, reply] : sends) session->PrefetchChannel();
+  for (const auto& [session, reply] : sends) session->SendReply(*reply);
+  replies_.Clear();
 }
 
 // A client sends all prepares of an attempt at once on open channels, so no later session has one.

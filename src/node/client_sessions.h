@@ -8,6 +8,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "node/map_publisher.h"
+#include "node/reply_queue.h"
 #include "node/session_buffers.h"
 #include "policy/admission_controller.h"
 #include "policy/backlog_monitor.h"
@@ -55,6 +56,8 @@ class ClientSessions final : public Responder,
     Session(ClientSessions& owner, uint64_t id, std::unique_ptr<Channel> channel);
 
     Channel& channel() { return *channel_; }
+    // Starts to load what SendReply reads through this object.
+    void PrefetchChannel() const;
     // Stops reading while the client does not read its replies.
     bool IsBacklogged();
     void SetInputPaused(bool is_paused);
@@ -93,6 +96,7 @@ class ClientSessions final : public Responder,
     absl::flat_hash_map<uint64_t, Time>
         deadlines_;  // By the ID of a request that is still to come.
     std::unique_ptr<Channel> channel_;
+    const Connection* connection_ = &channel_->connection();  // Only for PrefetchChannel.
     bool has_partial_input_ = false;
     bool is_input_paused_ = false;  // By the SessionBuffers.
     bool awaits_drain_ = false;
@@ -108,6 +112,7 @@ class ClientSessions final : public Responder,
   std::vector<AdmissionController::ClientLoad> ListClientLoads() const override;
   void BroadcastCredit() override;
   void ContinueShutdown();
+  void SendQueuedReplies();
 
   NodeContext& context_;
   Handler& handler_;
@@ -117,6 +122,8 @@ class ClientSessions final : public Responder,
   BacklogMonitor backlog_;
   SessionBuffers buffers_{context_.runtime, *this};
   uint64_t next_session_id_ = 1;
+  ReplyQueue replies_;
+  Timer reply_timer_{context_.runtime, [this] { SendQueuedReplies(); }};
   ClientMapPublisher map_publisher_;
   DurationHistogram& request_durations_ = context_.runtime.counters().GetHistogram("node_request");
   uint64_t& overload_request_count_ = context_.runtime.counters().Get("requests_in_overload");
