@@ -17,6 +17,7 @@ set(PAIRKV_SANITIZER "" CACHE STRING "Value for -fsanitize=, such as address,und
 
 include(cmake/layers.cmake)
 include(cmake/modules.cmake)
+include(cmake/profile.cmake)
 
 if(NOT PAIRKV_BUILD_SERVERS)
   foreach(module client common policy protocol runtime)
@@ -43,6 +44,7 @@ foreach(module_list IN LISTS module_lists)
   add_subdirectory(${module_directory})
 endforeach()
 
+pairkv_apply_profile()
 pairkv_enforce_layers()
 include(cmake/client_library.cmake)
 if(PROJECT_IS_TOP_LEVEL)

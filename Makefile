@@ -12,6 +12,9 @@ export CCACHE_NOHASHDIR = true
 
 build:
 	scripts/install-dependencies build
+ifeq ($(PRESET),release)
+	scripts/train-profile
+endif
 	cmake --preset $(PRESET) --log-level=WARNING
 	cmake --build build/$(PRESET) --parallel $(JOBS) --target pairkv
 
