@@ -5,6 +5,8 @@
 namespace pairkv {
 namespace {
 constexpr Duration kSweepPeriod = std::chrono::seconds(1);
+// Each trim is an entry for both copies, however few results it drops.
+constexpr uint64_t kSweepsPerTrim = 3;
 constexpr size_t kMaxPrimariesPerSlice = 64;
 constexpr size_t kMaxExpiredKeysPerSlice = 2000;
 }  // namespace
@@ -28,7 +30,9 @@ void BucketSweeper::SweepSlice() {
       // A bucket whose log-only backup has too many entries may stay so until it has shrunk.
       if (!context_.replicator.IsLinkOverloaded(*bucket)) {
         ReleaseRecoveredRestoreLock(context_.node, context_.replicator, *bucket);
-        context_.evaluator.TrimResults(*bucket);
+        (sweep_count_ + bucket->id) % kSweepsPerTrim == 0
+            ? context_.evaluator.TrimResults(*bucket)
+            : context_.evaluator.LimitResultBytes(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
         expiry_budget -=
@@ -37,6 +41,7 @@ void BucketSweeper::SweepSlice() {
       }
     }
     next_bucket_ = static_cast<BucketId>((next_bucket_ + 1) % bucket_count);
+    if (next_bucket_ == 0) ++sweep_count_;
   }
   timer_.Start(Duration(kSweepPeriod.count() * visited_count / bucket_count) +
                std::chrono::milliseconds(1));

@@ -17,6 +17,7 @@ class BucketSweeper {
   TransactionContext& context_;
   OutcomeAnnouncer& announcer_;
   BucketId next_bucket_ = 0;
+  uint64_t sweep_count_ = 0;  // Of complete sweeps.
   Timer timer_;
 };
 
