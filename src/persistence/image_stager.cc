@@ -17,6 +17,8 @@ constexpr double kSteadyRatio = 0.5;
 constexpr double kRatioPerExcess = 1.5;
 constexpr double kMaxRatio = 8;
 constexpr int64_t kMaxCreditBytes = int64_t{8} << 20U;
+// Compaction is urgent once it has lost this part of the target size in credit.
+constexpr size_t kLostCreditDivisor = 32;
 // What one loop iteration copies: more than the minimum only if compaction has fallen behind.
 constexpr int64_t kMinStepBytes = int64_t{128} << 10U;
 constexpr int64_t kMaxStepBytes = int64_t{1} << 20U;
@@ -209,10 +211,14 @@ bool ImageStager::IsLogAbove(size_t byte_count) const {
   return pin && log_.segments.GetBytesAfter(pin->position) > byte_count;
 }
 
-// The size alone is no reason, because the first cycle after a load passes it as planned.
-void ImageStager::UpdateUrgency() {
-  const bool is_urgent =
-      (is_urgent_ || credit_bytes_ >= kMaxCreditBytes) && IsLogAbove(GetTargetBytes() / 3 * 4);
+// The size alone is no reason, because the first cycle after a load passes it as planned. Nor is a
+// short wait for a spare segment, which loses little credit in proportion to the log.
+void ImageStager::UpdateUrgency(int64_t lost_credit_bytes) {
+  const size_t target_bytes = GetTargetBytes();
+  lost_credit_bytes_ = IsLogAbove(target_bytes / 3 * 4)
+                           ? lost_credit_bytes_ + static_cast<size_t>(lost_credit_bytes)
+                           : 0;
+  const bool is_urgent = lost_credit_bytes_ > target_bytes / kLostCreditDivisor;
   if (is_urgent && !is_urgent_) log_.runtime.counters().Increment("log_urgent_compactions");
   is_urgent_ = is_urgent;
 }
@@ -229,11 +235,12 @@ void ImageStager::GrantCredit(size_t byte_count) {
   const double ratio = GetCompactionRatio();
   if (is_stopped_ || (ratio == 0 && batch_ == nullptr)) {
     is_urgent_ = false;
+    lost_credit_bytes_ = 0;
     return;
   }
   credit_bytes_ += static_cast<int64_t>(ratio * static_cast<double>(byte_count));
+  UpdateUrgency(std::max<int64_t>(credit_bytes_ - kMaxCreditBytes, 0));
   credit_bytes_ = std::min(credit_bytes_, kMaxCreditBytes);
-  UpdateUrgency();
   // The next iteration runs after this one's output is sent, while the disk is busy.
   if (credit_bytes_ > 0 || ratio == 0) Resume();
   idle_timer_.Start(kIdleInterval);

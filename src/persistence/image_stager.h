@@ -76,7 +76,7 @@ class ImageStager {
   double GetCompactionRatio() const;
   // Returns true if the segments that recovery needs are larger than `byte_count`.
   bool IsLogAbove(size_t byte_count) const;
-  void UpdateUrgency();
+  void UpdateUrgency(int64_t lost_credit_bytes);
   bool ShouldEndBatch() const;
   void GrantCredit(size_t byte_count);
   void GrantIdleCredit();
@@ -93,6 +93,7 @@ class ImageStager {
   std::unique_ptr<ImageSource> compaction_source_;
   LogPosition next_pin_position_ = 0;  // `batch_` replaces every pin before this.
   int64_t credit_bytes_ = 0;           // Negative after an image larger than the credit.
+  size_t lost_credit_bytes_ = 0;  // Above the maximum, since the log has been far above its target.
   // The log is far above its target, and compaction has fallen behind its credit. The size then
   // matters more than the latency of commits.
   bool is_urgent_ = false;

@@ -257,6 +257,32 @@ TEST_F(WriteAheadLogTest, LargeWritesDoNotStarveTheImageOfTheirOwnBucket) {
   ExpectBoundedLogUnderLargeWrites(1, kImageBytes, 10 * kImageBytes);
 }
 
+TEST_F(WriteAheadLogTest, StalledCompactionBecomesUrgentOnlyAfterItHasLostCredit) {
+  constexpr size_t kLiveBytes = size_t{16} << 20U;
+  max_slice_bytes_ = kLargeEntryBytes;
+  ASSERT_TRUE(Reopen().ok());
+  for (BucketId bucket = 0; bucket < 64; ++bucket) {
+    log_->AppendImage(bucket, buckets_[bucket] = std::string(kLiveBytes / 64, 'x'));
+  }
+  Sync();
+  // Only writes complete, so compaction gets no further spare segment.
+  const auto write_until = [&](size_t log_bytes) {
+    while (log_->GetAppendedPosition() < log_bytes) {
+      const LogPosition position = log_->AppendEntry(0, std::string(kLargeEntryBytes / 4, 'e'));
+      log_->RequestSync();
+      while (log_->GetDurablePosition() < position) {
+        runtime_.RunIteration(Duration(1));
+        ASSERT_NO_FATAL_FAILURE(disk_->CompleteWrite());
+      }
+    }
+  };
+  write_until(4 * kLiveBytes - kLargeEntryBytes * 2);
+  EXPECT_GT(log_->GetTotalBytes(), 4 * kLiveBytes);
+  EXPECT_EQ(GetCounter("log_urgent_compactions"), 0);
+  write_until(4 * kLiveBytes + kLiveBytes / 8);
+  EXPECT_EQ(GetCounter("log_urgent_compactions"), 1);
+}
+
 TEST_F(WriteAheadLogTest, DamageIsQuarantinedEvenAcrossCrashes) {
   WriteSeveralSegments();
   const FileMap intact_files = files_;
