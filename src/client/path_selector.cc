@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kRepeatsPerDirectProbe = 5;  // Of ClientTuning::repeat_interval.
 
+constexpr int kGracePeriodDivisor = 4;     // Of the timeout of a probe.
 }  // namespace
 
 void PathSelector::ProbeRelay(NodeLink& link, Duration timeout) {
@@ -19,6 +20,7 @@ void PathSelector::ProbeRelay(NodeLink& link, Duration timeout) {
   runtime_.counters().Increment("client_relay_probes");
   ++attempt_count_;
   relay_probe_time_ = now;
+  relay_probe_timeout_ = timeout;
   relay_address_ = relay->address();
   relay_probe_ = {link.DialProbe(relay_address_, *this), &link};
   relay_timeout_timer_.Start(timeout);
@@ -49,11 +51,19 @@ void PathSelector::OnOpen(Channel& channel) {
     if (link.is_relayed()) link.ChangePath(/*relay_address=*/"");
     return ProbeDirectPath();
   }
-  NodeLink& link = *std::exchange(relay_probe_, {}).link;
+  // A node that has only been paused may answer the probe before a write, which needs a sync.
+  relay_probe_.channel.reset();
+  relay_timeout_timer_.Stop();
+  relay_timeout_timer_.Start(relay_probe_timeout_ / kGracePeriodDivisor);
+}
+
+void PathSelector::EndRelayProbe() {
+  const Probe probe = std::exchange(relay_probe_, {});
+  if (probe.link == nullptr || probe.channel != nullptr) return;
+  NodeLink& link = *probe.link;
   if (link.last_receive_time() >= relay_probe_time_) return;
   runtime_.counters().Increment("client_relayed_links");
   attempt_count_ = 0;
-  relay_timeout_timer_.Stop();
   direct_timer_.Start(kRepeatsPerDirectProbe * tuning_.repeat_interval);
   link.ChangePath(relay_address_);
 }

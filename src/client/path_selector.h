@@ -35,6 +35,8 @@ class PathSelector final : private Channel::Handler {
 
   // Returns null if no other node has answered this client.
   const NodeLink* ChooseRelay(const NodeLink& link) const;
+  // Moves the link if the probe has reached its node, and the direct path is still silent.
+  void EndRelayProbe();
   // Probes the own address of the next link that uses a relay.
   void ProbeDirectPath();
 
@@ -42,13 +44,14 @@ class PathSelector final : private Channel::Handler {
   const ClientTuning& tuning_;
   const ClusterMap& map_;
   LinkPool& links_;
-  Probe relay_probe_;
+  Probe relay_probe_;  // Without a channel once it has reached the node.
   std::string relay_address_;  // Of `relay_probe_`.
   Time relay_probe_time_ = Time::min() / 2;
+  Duration relay_probe_timeout_{};
   size_t attempt_count_ = 0;  // The probes of relays in a row that have moved no link.
   Probe direct_probe_;
   size_t direct_probe_count_ = 0;
-  Timer relay_timeout_timer_{runtime_, [this] { relay_probe_ = {}; }};
+  Timer relay_timeout_timer_{runtime_, [this] { EndRelayProbe(); }};
   Timer direct_timer_{runtime_, [this] { ProbeDirectPath(); }};
 };
 
