@@ -126,6 +126,9 @@ the present.
 - [roofline](roofline.md): what the hardware allows
 - [cpu-per-operation](cpu-per-operation.md): the first round of CPU savings
 - [cache-misses](cache-misses.md): prefetching, and the second round
+- [restart](restart.md): recovery in one pass, with direct reads
+- [event-costs](event-costs.md): the most that removing outcomes, stored results or undo records could save
+- [profile-guided-build](profile-guided-build.md): training the release build in the simulator
 - [instruction-count](instruction-count.md): a node's 43,000 instructions for an operation, profile-guided builds, and a compiler defect
 - [efficiency-plateau](efficiency-plateau.md): the experiments that no longer gained
 - [saturation](saturation.md): peak throughput and latency on one machine

@@ -101,6 +101,9 @@ Only the read's median at 30,000 ops/s meets its goal. What stands in the way:
 - The end of the first compaction makes commits 70% slower for half a minute. In its second half, 83 commits a second on each node extended a file.
 - The p99 of a sync at 30,000 ops/s was above 3.2 ms without steal time. That phase follows the load, and was not traced.
 
+Those extensions came from the urgent mode again. The first cycle passes its size as planned, and 8 MiB of unused credit is a wait of a quarter second. A run with two nodes on a starved
+machine entered it at 82% of the cycle, and 1,459 commits then extended a file. Urgency now needs lost credit of a 32nd of the target size. A unit test shows that; the five minutes were not repeated.
+
 ## Restart
 
 A node with 0.91 GB of data and 3.0 GB of log, mostly entries, started in 20.8, 13.8 and 14.0 s on one core of a shared machine. Replaying each
@@ -116,4 +119,4 @@ Reading the next segment on a thread was built and reverted ("Read the next segm
 instead of 8.2, 5.7 and 7.9 on one core, and 4.7, 5.4 and 5.0 s instead of 5.2, 5.5 and 5.8 on two. That is near the noise, and maps twice as much within a memory limit.
 
 The first pass finds each bucket's last image and any damage; an index of the images in each segment would replace part of it. The first row alone
-exceeds the goal, so that needs a shorter log, or a replay on several cores.
+exceeds the goal, so that needs a shorter log, or a replay on several cores. That was wrong; see [restart](restart.md).

@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kRepeatsPerDirectProbe = 5;  // Of ClientTuning::repeat_interval.
 
-constexpr int kGracePeriodDivisor = 4;     // Of the timeout of a probe.
+constexpr int kGracePeriodDivisor = 4;  // Of the timeout of a probe.
 }  // namespace
 
 void PathSelector::ProbeRelay(NodeLink& link, Duration timeout) {

@@ -44,7 +44,7 @@ class PathSelector final : private Channel::Handler {
   const ClientTuning& tuning_;
   const ClusterMap& map_;
   LinkPool& links_;
-  Probe relay_probe_;  // Without a channel once it has reached the node.
+  Probe relay_probe_;          // Without a channel once it has reached the node.
   std::string relay_address_;  // Of `relay_probe_`.
   Time relay_probe_time_ = Time::min() / 2;
   Duration relay_probe_timeout_{};

@@ -238,10 +238,15 @@ void ClientSessions::Respond(const Caller& caller, const Verdict& verdict, std::
     buffers_.MakeRoomForReply(caller.session_id, body.size());
   }
   request_durations_.RecordDuration(context_.runtime.GetTime() - caller.arrival_time);
-  const Reply reply{caller.request_id, verdict.code, verdict.error,
-                    verdict.failed_index, read_point.settled_distance,
-                    read_point.read_stamp, context_.map.version(),
-                    context_.GetNodeTimeMs(), body};
+  const Reply reply{caller.request_id,
+                    verdict.code,
+                    verdict.error,
+                    verdict.failed_index,
+                    read_point.settled_distance,
+                    read_point.read_stamp,
+                    context_.map.version(),
+                    context_.GetNodeTimeMs(),
+                    body};
   if (is_large) return sessions_.at(caller.session_id)->SendReply(reply);
   sessions_.prefetch(caller.session_id);
   replies_.AddReply(caller.session_id, reply);
