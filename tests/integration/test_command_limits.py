@@ -3,11 +3,10 @@
 import hashlib
 import random
 import zlib
-from pathlib import Path
 
 import memory_inputs
 import pytest
-from harness import Cluster, wait_until
+from harness import wait_until
 from resp_support import Error, RespConnection
 from test_memory_limit import start_limited_nodes
 
@@ -21,10 +20,6 @@ MAX_TRANSACTION_BYTES = 16 * 2**20
 MAX_SCRIPT_BYTES = 256 * 2**10
 MAX_SCRIPT_KEY_COUNT = 256
 MAX_INLINE_BYTES = 64 * 2**10
-# A node whose loop hangs this long is failed over.
-STARVATION_SECONDS = 0.3
-# The cases whose commands must not apply twice, and a read that shows whether they have applied.
-EFFECT_READS = {"command count": ("GET", "counter"), "appended size": ("STRLEN", "appended")}
 
 # In a template, "?" stands for the argument whose size is tested, and "new" for an unused key.
 KEY_TEMPLATES = [
@@ -216,46 +211,6 @@ def read_checksums(cluster):
     return checksums
 
 
-def read_run_queue_seconds(cluster: Cluster) -> float:
-    """Returns how long the loops of all nodes have waited for a core."""
-    paths = [Path(f"/proc/{node['pid']}/schedstat") for node in cluster.nodes]
-    return sum(int(path.read_text().split()[1]) for path in paths) / 1e9
-
-
-def run_case(
-    cluster: Cluster, failover_count: int, port: int, name: str, commands: list[list[object]]
-) -> list[Error]:
-    """Returns the errors of `commands`.
-
-    Repeats them after a timeout only if the nodes lacked cores meanwhile, or if the cluster has had
-    more than `failover_count` failovers.
-    """
-
-    def read_effect() -> list[object]:
-        def try_read() -> list[object]:
-            with RespConnection(port) as reader:
-                reply = reader.run_command(*EFFECT_READS[name])
-            return [] if isinstance(reply, Error) else [reply]
-
-        return list(wait_until(try_read)) if name in EFFECT_READS else []
-
-    old_effect = read_effect()
-    for _ in range(5):
-        start_seconds = read_run_queue_seconds(cluster)
-        with RespConnection(port) as connection:
-            errors = [each for each in connection.run_pipeline(commands) if isinstance(each, Error)]
-            assert connection.run_command("PING") == "PONG"
-        if not errors or errors[0].prefix not in ("TRYAGAIN", "UNKNOWN"):
-            break
-        is_starved = read_run_queue_seconds(cluster) - start_seconds >= STARVATION_SECONDS
-        if not is_starved and cluster.get_status()["failover_count"] == failover_count:
-            break
-        cluster.wait_until_balanced()
-        if read_effect() != old_effect:
-            return []
-    return errors
-
-
 # Four nodes reach their growth limit with the keys of the MSETNX count case.
 @pytest.mark.parametrize(("node_count", "omitted_case"), [(4, "MSETNX ..."), (6, None)])
 def test_commands_at_their_limits_abort_no_node_and_lose_no_key(
@@ -280,18 +235,19 @@ def test_commands_at_their_limits_abort_no_node_and_lose_no_key(
     expected_keys = {b"hash", *(key.encode() for key in values)}
     tested_names = set()
     expected_field_values = {b"2"}
-    failover_count = cluster.get_status()["failover_count"]
     for name, build_commands in cases:
         for excess in (0, 1):
-            port = generator.choice(cluster.nodes)["resp_port"]
-            commands = build_commands(excess)
-            errors = run_case(cluster, failover_count, port, name, commands)
-            prefixes = [error.prefix for error in errors[:1]]
-            # Results of this size are not stored, so a failover leaves their write unknown.
-            if (name, excess, prefixes) != ("reply size of a write", 0, ["UNKNOWN"]):
-                assert prefixes == ["ERR"] * excess, (name, errors)
-            else:
-                expected_field_values.add(b"1")
+            with RespConnection(generator.choice(cluster.nodes)["resp_port"]) as connection:
+                commands = build_commands(excess)
+                replies = connection.run_pipeline(commands)
+                errors = [reply for reply in replies if isinstance(reply, Error)]
+                prefixes = [error.prefix for error in errors[:1]]
+                # Results of this size are not stored, so a failover leaves their write unknown.
+                if (name, excess, prefixes) != ("reply size of a write", 0, ["UNKNOWN"]):
+                    assert prefixes == ["ERR"] * excess, (name, errors)
+                else:
+                    expected_field_values.add(b"1")
+                assert connection.run_command("PING") == "PONG"
             tested_names.update(command[0] for command in commands)
             if excess == 0:
                 update_expected_keys(expected_keys, commands)
