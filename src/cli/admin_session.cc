@@ -117,10 +117,12 @@ absl::Status AdminSession::CheckNodesUp(const ClusterStatus& status,
   std::vector<const NodeSummary*> nodes;
   std::vector<std::string> addresses;
   for (const NodeSummary& node : status.nodes) {
-    if (node.state == NodeState::kDrained || node.state == NodeState::kRemoved ||
-        may_be_down(node.node)) {
-      continue;
+    if (node.state == NodeState::kRemoved || may_be_down(node.node)) continue;
+    if (node.is_drained_until_restart) {
+      return absl::UnavailableError(
+          fmt::format("node {} is drained until its restart; restart or undrain it", node.node));
     }
+    if (node.state == NodeState::kDrained) continue;
     if (node.state == NodeState::kDown) {
       return absl::UnavailableError(
           fmt::format("node {} is down; start it, drain it or remove it", node.node));

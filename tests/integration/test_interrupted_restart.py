@@ -66,3 +66,13 @@ def test_commands_select_a_zone_or_a_host(start_cluster):
     cluster.run("admin", "remove", "--host", host)
     for selection, error in (["--host", host], "no node is in host"), ([], "expected one of"):
         assert error in cluster.run("admin", "undrain", *selection, check=False).stderr
+
+
+def test_wait_balanced_waits_for_the_restart_of_a_drained_node(start_cluster):
+    cluster = start_cluster(bucket_count=8)
+    cluster.run("admin", "drain", 0, "--until-restart")
+    assert cluster.run("admin", "wait-balanced", "--timeout", 1, check=False).returncode == 1
+    cluster.run("cluster", "stop-node", 0)
+    cluster.start_node(0)
+    cluster.run("admin", "wait-balanced")
+    assert list_states(cluster)[0] == "up"
