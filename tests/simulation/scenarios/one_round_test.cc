@@ -145,6 +145,7 @@ void RunLostReplyAfterRecovery() {
   Trade trade;
   trade.Start();
   trade.scenario.RunUntilFrame(MessageType::kReply, FrameAction::kHold);
+  RefuseRelays(trade.scenario);
   trade.cluster.RunFor(kRecoveryDuration);
   EXPECT_EQ(trade.scenario.CountLocks(), 0);
   trade.scenario.network().ResetConnections(trade.scenario.GetClient(0).host);
