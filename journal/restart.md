@@ -46,3 +46,18 @@ Two earlier runs of the new program took 10.7 and 2.9 s, with 1.5 and 1.8 s of u
 
 **The goal is missed by a factor of about four.** The log has three to four times the data, and `dd` read it at 1.4-1.6 GB/s, which alone is 2.3 s for each GB. So more cores would gain little
 on this disk. 1 s needs a disk of 4 GB/s and two cores, or a shorter log, which costs more compaction.
+
+## 10 GB on a node
+
+A node with 22 million keys and 9.8 GB of data, right after the load, so its log of 9.9 GB has only entries. One core of a shared machine:
+
+| Program | Seconds | User; kernel seconds |
+| --- | --- | --- |
+| Two passes | 54 | 21; 25 |
+| One pass | 26, 35, 40 | 19, 18, 18; 6, 16, 21 |
+| With a prefetch for every key of an entry, and the profile-guided build | 34 | 17; 15 |
+| And a prefetch 2 KiB ahead in each scan of mutations (dropped) | 43 | 16; 26 |
+
+Much of the kernel's time is the first touch of 11 GB, which this virtual machine's host must supply. The user time is 0.8 us for each key, of which a third or more is the scan of the load's large
+entries; why a prefetch did not shorten that is not known. Here the core is the limit and not the disk, so a replay on several cores would help. It was not built: each thread would need a heap
+that the memory limit measures.

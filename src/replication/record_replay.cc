@@ -5,8 +5,10 @@
 namespace pairkv {
 namespace {
 
-// The cache misses of this many records overlap.
+// The cache misses of one group of records overlap. A larger one would not stay in the cache.
 constexpr size_t kReplayGroupSize = 48;
+constexpr size_t kReplayGroupBytes = size_t{64} << 10U;
+constexpr size_t kMaxReplayKeyCount = 512;
 
 struct LoggedEntry {
   std::string_view entry;
@@ -49,19 +51,30 @@ std::string_view FindLoggedMutations(std::string_view record) {
 
 // Each loop reads what the previous one has requested.
 void PrefetchWrittenKeys(const RecordSet& keys, std::span<const std::string_view> records) {
-  absl::InlinedVector<uint64_t, kReplayGroupSize> hashes;
+  absl::InlinedVector<uint64_t, kMaxReplayKeyCount> hashes;
   for (const std::string_view record : records) {
     Decoder decoder(FindLoggedMutations(record));
-    if (Mutation mutation; !decoder.empty() && decoder.Read(mutation.type, mutation.key)) {
+    for (Mutation mutation;
+         hashes.size() < kMaxReplayKeyCount && !decoder.empty() && decoder.Read(mutation);) {
       keys.PrefetchSlot(hashes.emplace_back(keys.HashKey(mutation.key)));
-      PrefetchString(record);
     }
   }
-  absl::InlinedVector<const Record*, kReplayGroupSize> found;
+  absl::InlinedVector<const Record*, kMaxReplayKeyCount> found;
   for (const uint64_t hash : hashes) {
     if (const Record* record = keys.PrefetchRecord(hash)) found.push_back(record);
   }
   for (const Record* record : found) record->PrefetchRemainder();
+}
+
+// Returns the first records, at least one, and starts to load them.
+std::span<const std::string_view> PrefetchGroup(std::span<const std::string_view> records) {
+  size_t count = 0;
+  for (size_t byte_count = 0;
+       count < std::min(kReplayGroupSize, records.size()) && byte_count < kReplayGroupBytes;
+       byte_count += records[count++].size()) {
+    PrefetchBytes(records[count].data(), std::min(records[count].size(), kReplayGroupBytes));
+  }
+  return records.first(count);
 }
 
 }  // namespace
@@ -69,9 +82,8 @@ void PrefetchWrittenKeys(const RecordSet& keys, std::span<const std::string_view
 size_t ReplayRecords(BucketTable& buckets, BucketId id, std::span<const std::string_view> records) {
   Bucket* bucket = buckets.Find(id);
   if (bucket == nullptr) return 0;
-  for (size_t offset = 0; offset < records.size(); offset += kReplayGroupSize) {
-    const auto group = records.subspan(offset, std::min(kReplayGroupSize, records.size() - offset));
-    for (const std::string_view record : group) PrefetchBytes(record.data(), kCacheLineBytes);
+  for (size_t offset = 0; offset < records.size();) {
+    const std::span<const std::string_view> group = PrefetchGroup(records.subspan(offset));
     const size_t first_revocable_index = FindFirstRevocableRecord(group);
     PrefetchWrittenKeys(bucket->state.table().records(), group);
     for (size_t index = 0; index < group.size(); ++index) {
@@ -79,6 +91,7 @@ size_t ReplayRecords(BucketTable& buckets, BucketId id, std::span<const std::str
         return offset + index;
       }
     }
+    offset += group.size();
   }
   return records.size();
 }
