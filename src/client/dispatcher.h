@@ -2,7 +2,6 @@
 #ifndef PAIRKV_CLIENT_DISPATCHER_H_
 #define PAIRKV_CLIENT_DISPATCHER_H_
 
-#include <bitset>
 #include <map>
 
 #include "absl/container/btree_set.h"
@@ -53,11 +52,6 @@ class Dispatcher final : private NodeLink::Handler {
   bool HasLoad(size_t requests_per_node) const {
     return in_flight_.size() >= requests_per_node * map_.nodes().size();
   }
-  // Returns true if the primary of `bucket` would rather get its messages from other nodes.
-  bool IsPrimaryBusy(BucketId bucket) const {
-    const NodeId node = map_.GetPrimaryNode(bucket);
-    return map_.nodes().size() <= busy_nodes_.size() && node != kNoNode && busy_nodes_[node];
-  }
   // Returns true if `bucket` is failing over, or its pair has stopped answering.
   bool IsSuspect(BucketId bucket) const;
   // Returns true if the pair of `bucket` seems healthy, and Submit would send a write at once.
@@ -77,7 +71,6 @@ class Dispatcher final : private NodeLink::Handler {
   void OnLinkClosed(NodeLink& link, const absl::Status& reason) override;
   void OnReply(NodeLink& link, const Reply& reply) override;
   void OnCredit(NodeLink& link, const Credit& credit) override {
-    if (link.node() < busy_nodes_.size()) busy_nodes_[link.node()] = credit.is_busy;
     if (link.node() != kNoNode) observer_.OnCredit(link.node(), credit);
   }
   void OnMapReply(NodeLink& link, const MapReply& reply) override {
@@ -119,8 +112,6 @@ class Dispatcher final : private NodeLink::Handler {
   absl::flat_hash_map<BucketId, Epoch> served_epochs_;
   absl::btree_set<uint64_t> late_rejections_;  // The highest request IDs.
   LateResults late_results_;
-  // Credit::is_busy. In a larger cluster most nodes are no partners, and exchange no batches.
-  std::bitset<17> busy_nodes_;
   uint64_t last_request_id_ = 0;
   uint32_t rejection_round_count_ = 0;  // Runs of `rejection_timer_` since the last map change.
   Timer redrive_timer_{runtime_, [this] { RedriveRequests(); }};

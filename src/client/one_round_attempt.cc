@@ -26,12 +26,6 @@ std::unique_ptr<OneRoundAttempt> OneRoundAttempt::TryStart(
       std::ranges::any_of(operations, DependsOnTime<Operation>)) {
     return nullptr;
   }
-  // A home needs one datagram from the client and one to it, instead of three for each node.
-  const auto is_busy = [&](BucketId bucket) { return dispatcher.IsPrimaryBusy(bucket); };
-  if (2 * static_cast<size_t>(std::ranges::count_if(buckets, is_busy)) > buckets.size()) {
-    context.CountEvent("client_commits_left_to_busy_homes");
-    return nullptr;
-  }
   size_t value_bytes = 0;
   for (const Operation& operation : operations) value_bytes += operation.value.size();
   OperationOrder order;

@@ -22,9 +22,6 @@ constexpr double kRisingLoadFactor = 1.1;
 // The time constants of the moving averages. Backlogged input is handled in bursts.
 constexpr double kDelayAveragingSeconds = 0.02;
 constexpr double kSustainedRateAveragingSeconds = 0.3;
-constexpr double kBusyAveragingSeconds = 0.1;
-constexpr double kMaxBusySampleWeight = 0.25;
-constexpr double kBusyExitShare = 0.7;
 constexpr Duration kLoadPeriod = std::chrono::milliseconds(128);
 // An overload is a congestion of this many intervals, whose delay is still near its peak.
 constexpr int kOverloadIntervalCount = 6;
@@ -63,7 +60,6 @@ void AdmissionController::EndInterval(Time now) {
       total_rate > 0 && GetTotalRate() >= static_cast<double>(tuning_.min_requests_per_second);
   const double delay_seconds = has_load ? delay_rate / total_rate : 0;
   mean_delay_seconds_ = has_load ? mean_delay_rate_ / mean_total_rate_ : 0;
-  UpdateBusyState(seconds, delay_seconds);
 
   const double old_base_rate = base_rate_;
   if (DetectOverload(delay_seconds)) CutRate(now);
@@ -74,15 +70,6 @@ void AdmissionController::EndInterval(Time now) {
   const bool needs_broadcast = old_base_rate == 0 || base_rate_ < kBroadcastShare * old_base_rate;
   AdjustRate(elapsed, delay_seconds);
   if (needs_broadcast) handler_.BroadcastCredit();
-}
-
-void AdmissionController::UpdateBusyState(double elapsed_seconds, double delay_seconds) {
-  const double busy_seconds = ConvertToSeconds(tuning_.busy_delay);
-  // One stall must not count as a load.
-  UpdateAverage(long_term_delay_seconds_, std::min(delay_seconds, 2 * busy_seconds),
-                std::min(elapsed_seconds / kBusyAveragingSeconds, kMaxBusySampleWeight));
-  const bool is_busy = long_term_delay_seconds_ > busy_seconds * (is_busy_ ? kBusyExitShare : 1);
-  if (std::exchange(is_busy_, is_busy) != is_busy) ++revision_;
 }
 
 double AdmissionController::ComputeError(double delay_seconds) const {

@@ -49,10 +49,7 @@ class AdmissionController {
 
   // The calls per second that each client may start, or 0 if there is no limit.
   uint32_t rate() const { return rate_; }
-  // Whether the node's iterations are so long that each sends to every other node of a small
-  // cluster. A further message to one of them then costs much less than a datagram to a client.
-  bool is_busy() const { return is_busy_; }
-  // Grows whenever rate() has been computed again, or is_busy() has changed.
+  // Grows whenever rate() has been computed again.
   uint64_t revision() const { return revision_; }
   bool IsActive(const ClientLoad& client) const { return client.GetRequestCount(period_) > 0; }
   bool ShouldRefuse(Duration queue_delay) const {
@@ -72,7 +69,6 @@ class AdmissionController {
   double GetTotalRate() const { return std::max(mean_total_rate_, sustained_rate_); }
   // Returns the logarithm of the ratio of `delay_seconds` to the target, with a lower bound.
   double ComputeError(double delay_seconds) const;
-  void UpdateBusyState(double elapsed_seconds, double delay_seconds);
   // Updates `congestion_`. Here and below, `delay_seconds` is the mean of the last interval.
   bool DetectOverload(double delay_seconds);
   // Starts the limit, or lowers it at once.
@@ -100,8 +96,6 @@ class AdmissionController {
   Duration below_target_duration_{};
   uint32_t rate_ = 0;
   uint64_t revision_ = 0;
-  double long_term_delay_seconds_ = 0;
-  bool is_busy_ = false;
 };
 
 }  // namespace pairkv

@@ -10,8 +10,6 @@ namespace pairkv {
 struct AdmissionTuning {
   // The shortest time over which the queue delay is averaged.
   Duration interval = std::chrono::milliseconds(10);
-  // Above this mean queue delay, a node asks to coordinate its clients' commits.
-  Duration busy_delay = std::chrono::milliseconds(1);
   // The mean queue delay of a node that limits its clients. A longer one makes larger batches.
   Duration target_delay = std::chrono::milliseconds(4);
   // A mean queue delay above this that does not fall for six intervals is an overload.
@@ -24,7 +22,6 @@ struct AdmissionTuning {
   void RandomizeParameters(TuningRandomizer& randomizer) {
     randomizer.ScaleParameters(interval, target_delay);
     // The simulator's workload is light.
-    randomizer.DrawParameter(busy_delay, Duration::zero(), busy_delay);
     randomizer.DrawParameter(overload_delay, Duration::zero(), std::chrono::milliseconds(1));
     randomizer.DrawParameter(refusal_delay, Duration::zero(), std::chrono::milliseconds(1));
     randomizer.DrawParameter(min_requests_per_second, 200, min_requests_per_second);

@@ -9,13 +9,12 @@
 namespace pairkv {
 
 // Precedes a Reply, if Channel::AcceptsCredits. A node repeats it for as long as its limit lasts,
-// and a node that has never been busy sends none.
+// and a node that has had room since the channel opened sends none.
 struct Credit {
   static constexpr MessageType kType = MessageType::kCredit;
   uint32_t calls_per_second = 0;  // Of new calls with a key on the node. 0 ends the limit.
   bool is_overloaded = false;     // See BacklogMonitor. Calls without credit may then be refused.
-  bool is_busy = false;           // See AdmissionController::is_busy.
-  PAIRKV_FIELDS(calls_per_second, is_overloaded, is_busy)
+  PAIRKV_FIELDS(calls_per_second, is_overloaded)
 };
 
 // From a client to a node that has sent it a Credit. The counts are those since its last report to

@@ -53,8 +53,8 @@ void FakeNode::SendReply(const ReceivedRequest& request, Reply reply) {
   }
 }
 
-void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, bool is_busy) {
-  channels_.at(request.channel_id)->Send(Credit{.calls_per_second = calls_per_second, .is_busy = is_busy});
+void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second) {
+  channels_.at(request.channel_id)->Send(Credit{calls_per_second});
 }
 
 void FakeNode::AnswerLongPolls() {

@@ -50,7 +50,7 @@ class FakeNode final : private Channel::Handler {
 
   void SendReply(const ReceivedRequest& request, Reply reply);
   // On the channel of `request`.
-  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, bool is_busy = false);
+  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second);
   void AnswerLongPolls();
   void CloseChannels();
 

@@ -75,18 +75,6 @@ TEST_F(OneRoundTest, OutcomeOfABusyClientPrecedesItsNextRequestOrFollowsAlone) {
   }
 }
 
-TEST_F(OneRoundTest, HomeCoordinatesWhileMostNodesOfTheTransactionAreBusy) {
-  const std::vector<ReceivedRequest> prepares = StartTrade();
-  const auto count_requests_after = [&](size_t index, bool is_busy) {
-    nodes_[prepares.at(index).node]->SendCredit(prepares.at(index), 0, is_busy);
-    simulation_.RunFor(1ms);
-    return StartTrade().size();
-  };
-  EXPECT_EQ(count_requests_after(0, /*is_busy=*/true), 3);
-  EXPECT_EQ(count_requests_after(1, /*is_busy=*/true), 1);
-  EXPECT_EQ(count_requests_after(0, /*is_busy=*/false), 3);
-}
-
 TEST_F(OneRoundTest, ConflictAbortsWithoutWaitingForTheOtherVotes) {
   SendReply(StartTrade({.retry_conflicts = false}).at(1), {.code = ReplyCode::kConflict});
   const Result result = AwaitResult(slot_);
