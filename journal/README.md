@@ -110,6 +110,7 @@ the present.
 - [large-values](large-values.md): fragments, and values committed in parts
 - [rounds](rounds.md): phases and held output, which saved packets but no CPU time
 - [client-wakeups](client-wakeups.md): busy clients poll, segmentation offload, and prefetches across connections
+- [client-datagrams](client-datagrams.md): what a packet costs, why forwarding saves little, the load generator, and TLS
 - [datagrams](datagrams.md): small writes over UDP
 - [loss-repair](loss-repair.md): resending datagrams early, only while the network loses some
 - [coalescing](coalescing.md): spacing packets under congestion
@@ -231,6 +232,8 @@ Variants that an entry calls temporary or not committed have no commit.
 | One prefetch for all ready sockets | `ef6e59c` | 2-3% slower | [cache-misses](cache-misses.md) |
 | Polling UDP outside epoll; one prefetch for all datagrams | `ff13f1c` | 1-2% each | [efficiency-plateau](efficiency-plateau.md) |
 | Timers wait for a busy client's poll | `4df3bd8` | 3% of its CPU time, for a delay of every timer | [client-wakeups](client-wakeups.md) |
+| Commits through the home while nodes are busy | `d432871e` | No clear gain in a closed loop | [client-datagrams](client-datagrams.md) |
+| A TLS record layer of our own | `59d5efac` | A quarter to a third less user time with TLS, but a second implementation of a security protocol | [client-datagrams](client-datagrams.md) |
 | Spinning before a sleep | `aae26fd` | 4-24% fewer operations per CPU-second | [datagrams](datagrams.md) |
 | Staying on TCP while writes are large | `7c439a3` | No gain | [datagrams](datagrams.md) |
 | A linked `fdatasync` instead of `O_DSYNC` | `eb44b0e` | 1.52 ms for a sync, against 1.17 ms | [tail-latency](tail-latency.md) |
