@@ -133,10 +133,11 @@ void CopySender::StartMoveCopy(const Route& route) {
   if (move != moves_.end() && move->second.target == route.move_target) return;
   CancelCopy(route.bucket);
   moves_[route.bucket] = {route.move_target};
-  Copy& copy = copies_[route.bucket] = {.purpose = Purpose::kMove,
-                                        .route = route,
-                                        .target = route.move_target,
-                                        .priority = CopyPriority::kMove};
+  // While the backup is log-only, the move replaces the image that would restore the redundancy.
+  const CopyPriority priority =
+      route.has_log_only_holder() ? CopyPriority::kBaseImage : CopyPriority::kMove;
+  Copy& copy = copies_[route.bucket] = {
+      .purpose = Purpose::kMove, .route = route, .target = route.move_target, .priority = priority};
   if (route.move_target.node == route.base.member.node) copy.start = route.base.position;
   EnqueueCopy(copy);
 }
