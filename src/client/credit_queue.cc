@@ -18,6 +18,7 @@ constexpr Duration kMaxPromptWait = std::chrono::milliseconds(25);
 constexpr double kStarvationShare = 0.68;
 constexpr double kExemptionShare = 0.8;
 constexpr double kMaxWaitShare = 0.875;
+constexpr int kOldRefusalsPerNewRefusal = 2;
 
 double GetElapsedShare(const Call& call, Time now) {
   return std::chrono::duration<double>(now - call.start_time()) /
@@ -95,7 +96,7 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
   const Call* oldest = queue == nullptr ? nullptr : queue->begin()->second;
   const Duration wait = credits_.GetWaitDuration(node, now, Priority::kPrompt);
   if (wait == Duration::zero() && IsPrompt(call, now) &&
-      (oldest == nullptr || !IsStarving(*oldest, node))) {
+      (oldest == nullptr || !PrecedesNewCalls(*oldest, node))) {
     return GrantCredit(call, nodes, Priority::kPrompt);
   }
   last_excess_node_ = node;
@@ -104,23 +105,24 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
                                oldest == nullptr ? Duration::zero() : now - oldest->start_time());
   }
   if (IsRefusing(node)) {
-    if (oldest != nullptr) ScheduleService(Duration::zero());
+    RefuseOldestCalls(node);
     return RefuseCall(call);
   }
   EnqueueCall(call, node);
   ScheduleService(std::min(wait, kMaxServiceInterval));
 }
 
-bool CreditQueue::IsStarving(const Call& call, NodeId node) const {
+bool CreditQueue::PrecedesNewCalls(const Call& call, NodeId node) const {
   const Time now = runtime_.GetTime();
-  return GetElapsedShare(call, now) > kStarvationShare && !credits_.IsOverloaded(node, now);
+  return (credits_.counter().IsClosedLoop() && !IsPrompt(call, now)) ||
+ (GetElapsedShare(call, now) > kStarvationShare && !credits_.IsOverloaded(node, now));
 }
 
 void CreditQueue::GrantCredit(Call& call, std::span<const NodeId> nodes, Priority priority) {
   const Time now = runtime_.GetTime();
   if (AdmissionGroup* group = call.GetAdmissionGroup()) group->has_credit = true;
   for (const NodeId node : nodes) {
-    credits_.ChargeCall(node, now, priority);
+    credits_.ChargeCall(node, now, priority, call.start_time() + kMaxPromptWait);
     if (const auto counts = credits_.TakeReport(node, now)) handler_.SendLoadReport(node, *counts);
   }
   handler_.RunCall(call);
@@ -129,6 +131,17 @@ void CreditQueue::GrantCredit(Call& call, std::span<const NodeId> nodes, Priorit
 void CreditQueue::RefuseCall(Call& call) {
   if (AdmissionGroup* group = call.GetAdmissionGroup()) group->has_credit = false;
   handler_.RefuseCall(call);
+}
+
+// Refusing a whole backlog at once would stall the client, and make its admitted calls late.
+void CreditQueue::RefuseOldestCalls(NodeId node) {
+  for (int count = 0; const Queue* queue = FindQueue(node);) {
+    Call& call = *queue->begin()->second;
+    if (HasGroupDecision(call, /*has_credit=*/true)) return;
+    if (!HasGroupDecision(call, /*has_credit=*/false) && ++count > kOldRefusalsPerNewRefusal) return;
+    RemoveCall(call);
+    RefuseCall(call);
+  }
 }
 
 void CreditQueue::ScheduleService(Duration delay) {
@@ -149,22 +162,22 @@ void CreditQueue::ServeQueue(NodeId node, Queue& queue) {
   while (!queue.empty()) {
     Call* oldest = queue.begin()->second;
     const double share = GetElapsedShare(*oldest, now);
-    if (!HasGroupDecision(*oldest, /*has_credit=*/true) &&
-        (IsRefusing(node) || share > kMaxWaitShare)) {
+    if (HasGroupDecision(*oldest, /*has_credit=*/false) ||
+        (share > kMaxWaitShare && !HasGroupDecision(*oldest, /*has_credit=*/true))) {
       RemoveCall(*oldest);
       RefuseCall(*oldest);
       continue;
     }
-    const bool is_starving = IsStarving(*oldest, node);
+    const bool is_oldest_first = PrecedesNewCalls(*oldest, node);
     Call* newest = queue.rbegin()->second;
     const bool is_newest_next =
         HasGroupDecision(*newest, /*has_credit=*/true) ||
-        (IsPrompt(*newest, now) && !is_starving && !HasGroupDecision(*oldest, /*has_credit=*/true));
+        (IsPrompt(*newest, now) && !is_oldest_first && !HasGroupDecision(*oldest, /*has_credit=*/true));
     Call& call = is_newest_next ? *newest : *oldest;
-    const Priority priority = is_newest_next || is_starving ? Priority::kPrompt : Priority::kLate;
+    const Priority priority = is_newest_next || is_oldest_first ? Priority::kPrompt : Priority::kLate;
     const Duration wait = credits_.GetWaitDuration(node, now, priority);
     if (wait > Duration::zero() && !HasGroupDecision(call, /*has_credit=*/true) &&
-        !(is_starving && share > kExemptionShare)) {
+        !(is_oldest_first && share > kExemptionShare)) {
       if (credits_.NeedsRenewal(node, now)) handler_.RequestCredit(node);
       return ScheduleService(std::clamp(wait, kMinServiceInterval, kMaxServiceInterval));
     }

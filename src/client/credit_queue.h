@@ -64,10 +64,11 @@ class CreditQueue {
   const Queue* FindQueue(NodeId node) const;
   void EnqueueCall(Call& call, NodeId node);
   void AddLimitedCall(Call& call, NodeId node, std::span<const NodeId> nodes);
-  // Returns true if `call` nears its timeout, and goes before newer ones.
-  bool IsStarving(const Call& call, NodeId node) const;
+  // Returns true if `call` nears its timeout, or is late in a closed loop.
+  bool PrecedesNewCalls(const Call& call, NodeId node) const;
   void GrantCredit(Call& call, std::span<const NodeId> nodes, Priority priority);
   void RefuseCall(Call& call);
+  void RefuseOldestCalls(NodeId node);
   void ScheduleService(Duration delay);
   void ServeQueues();
   void ServeQueue(NodeId node, Queue& queue);

@@ -9,25 +9,30 @@ namespace {
 // A client learns a new rate with its next reply, which takes about 40 ms if there are a thousand.
 // Higher gains oscillate with that lag.
 constexpr double kCreditLagSeconds = 0.04;
-constexpr double kProportionalGain = 0.25;
-constexpr double kIntegralGainPerSecond = 1;
+constexpr double kProportionalGain = 0.2;
+constexpr double kIntegralGainPerSecond = 0.8;
 constexpr double kMaxError = 1.5;
 constexpr double kMinError = -1;
-// After this long below the target, the overload has probably ended, and the gain starts to grow.
-constexpr Duration kGainGrowthDelay = std::chrono::milliseconds(200);
-constexpr double kGainGrowthPerSecond = 40;
-// It stops growing while the requests exceed the sustained rate by this factor, since the limit
-// still binds then.
-constexpr double kRisingLoadFactor = 1.1;
+// A node's spare capacity is about inversely proportional to its queue delay, and so is the speed at
+// which the rate rises below the target.
+constexpr double kRiseGainPerSecond = 0.5;
+constexpr double kMaxRisePerSecond = 8;
+constexpr double kMinDelaySeconds = 1e-6;
+constexpr Duration kMaxRiseInterval = std::chrono::milliseconds(200);
 // The time constants of the moving averages. Backlogged input is handled in bursts.
 constexpr double kDelayAveragingSeconds = 0.02;
+constexpr double kSlowDelayAveragingSeconds = 0.06;
 constexpr double kSustainedRateAveragingSeconds = 0.3;
 constexpr Duration kLoadPeriod = std::chrono::milliseconds(128);
 // An overload is a congestion of this many intervals, whose delay is still near its peak.
 constexpr int kOverloadIntervalCount = 6;
 constexpr double kMinPeakShare = 0.9;
-// A surge is a rising delay with this multiple of the sustained rate.
-constexpr double kSurgeRateFactor = 1.5;
+// In a surge, the recent requests exceed the sustained rate by those of this time. Its delay and its
+// intervals then count several times.
+constexpr double kSurgeSeconds = 0.06;
+constexpr double kSurgeDelayFactor = 2;
+constexpr int kSurgeIntervalWeight = 3;
+constexpr double kSurplusAveragingSeconds = 0.2;
 // A congested node starts up to four times as many requests as it can finish, because they arrive
 // in large batches and most of their work comes later.
 constexpr double kMinRetainedShare = 0.25;
@@ -36,6 +41,9 @@ constexpr double kRepeatedCutFactor = 0.7;
 constexpr double kAssumedDemandFactor = 2;
 // A cut below this share of the previous rate is worth a packet to each client.
 constexpr double kBroadcastShare = 0.6;
+// A limit ends at this multiple of the requests of all clients. At a lower one, a single client may
+// still have a backlog, which it would then send at once.
+constexpr double kUnlimitedRateFactor = 16;
 constexpr double kMinCreditRate = 1;
 
 double ConvertToSeconds(Duration duration) {
@@ -61,6 +69,11 @@ void AdmissionController::EndInterval(Time now) {
   const double delay_seconds = has_load ? delay_rate / total_rate : 0;
   mean_delay_seconds_ = has_load ? mean_delay_rate_ / mean_total_rate_ : 0;
 
+  if (ComputeError(delay_seconds) <= kMinError) surplus_count_ = std::min(surplus_count_, 0.0);
+  surplus_count_ = surplus_count_ * std::exp(-seconds / kSurplusAveragingSeconds) +
+                   (total_rate - sustained_rate_) * seconds;
+  UpdateAverage(slow_delay_seconds_, std::min(delay_seconds, ConvertToSeconds(tuning_.target_delay)), seconds / kSlowDelayAveragingSeconds);
+
   const double old_base_rate = base_rate_;
   if (DetectOverload(delay_seconds)) CutRate(now);
   if (congestion_.interval_count == 0) {
@@ -79,14 +92,13 @@ double AdmissionController::ComputeError(double delay_seconds) const {
 
 // A stall of the process leaves a long queue too, but that shrinks within a few intervals.
 bool AdmissionController::DetectOverload(double delay_seconds) {
-  const bool is_rising = delay_seconds >= std::exchange(last_delay_seconds_, delay_seconds);
-  const int weight = is_rising && mean_total_rate_ > kSurgeRateFactor * sustained_rate_ ? 2 : 1;
-  if (weight * mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) ||
+  const bool is_surge = surplus_count_ > kSurgeSeconds * sustained_rate_;
+  if ((is_surge ? kSurgeDelayFactor : 1) * mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) ||
       ComputeError(delay_seconds) <= 0) {
     congestion_ = {};
     return false;
   }
-  congestion_.interval_count += weight;
+  congestion_.interval_count += is_surge ? kSurgeIntervalWeight : 1;
   congestion_.peak_delay_seconds = std::max(congestion_.peak_delay_seconds, mean_delay_seconds_);
   return congestion_.interval_count >= kOverloadIntervalCount &&
          mean_delay_seconds_ >= kMinPeakShare * congestion_.peak_delay_seconds;
@@ -127,24 +139,17 @@ double AdmissionController::ComputeFairRate(double total_rate) const {
 
 void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
   const double error = std::min(ComputeError(delay_seconds), kMaxError);
-  if (error >= 0) {
-    below_target_duration_ /= 2;
-  } else if (below_target_duration_ < kGainGrowthDelay ||
-             mean_total_rate_ <= kRisingLoadFactor * sustained_rate_) {
-    below_target_duration_ += elapsed;
-  }
-  const double overtime_seconds = ConvertToSeconds(below_target_duration_ - kGainGrowthDelay);
-  const double gain = kIntegralGainPerSecond +
-                      (error < 0 ? kGainGrowthPerSecond * std::max(overtime_seconds, 0.0) : 0);
   // After a cut, the queue reflects an earlier rate. If it keeps growing, CutRate cuts again.
-  if (!congestion_.cut_time) {
+  if (!congestion_.cut_time && error > 0) {
     // A stall counts as one interval, since no rate would have prevented it.
-    const Duration weight = error < 0 ? elapsed : tuning_.interval;
-    base_rate_ *= std::exp(-gain * error * ConvertToSeconds(std::min(weight, kGainGrowthDelay)));
+    base_rate_ *= std::exp(-kIntegralGainPerSecond * error * ConvertToSeconds(tuning_.interval));
+  } else if (!congestion_.cut_time) {
+    const double spare_rise = kRiseGainPerSecond * (ConvertToSeconds(tuning_.target_delay) / std::max(slow_delay_seconds_, kMinDelaySeconds) - 1);
+    const double rise = std::max(-kIntegralGainPerSecond * error, std::min(spare_rise, kMaxRisePerSecond));
+    base_rate_ *= std::exp(rise * ConvertToSeconds(std::min(elapsed, kMaxRiseInterval)));
   }
   base_rate_ = std::max(base_rate_, kMinCreditRate);
-  // No client is near a rate that exceeds the requests of all.
-  if (error < 0 && base_rate_ > 2 * GetTotalRate()) base_rate_ = 0;
+  if (error < 0 && base_rate_ > kUnlimitedRateFactor * GetTotalRate()) base_rate_ = 0;
   const double factor = std::exp(-kProportionalGain * ComputeError(mean_delay_seconds_));
   rate_ = static_cast<uint32_t>(std::ceil(base_rate_ * factor));
   ++revision_;

@@ -59,7 +59,7 @@ class AdmissionController {
  private:
   // Consecutive intervals with a long queue delay.
   struct Congestion {
-    int interval_count = 0;  // One with a surge counts twice.
+    int interval_count = 0;  // One with a surge counts three times.
     double peak_delay_seconds = 0;
     std::optional<Time> cut_time;
   };
@@ -84,7 +84,9 @@ class AdmissionController {
   Time interval_start_time_{};
   int64_t request_count_ = 0;  // These two are of the current interval.
   Duration delay_sum_{};
-  double last_delay_seconds_ = 0;
+  double slow_delay_seconds_ = 0;  // A longer average, in which no sample exceeds the target.
+  // The recent requests beyond `sustained_rate_`. Those that queued in a stall only cancel its deficit.
+  double surplus_count_ = 0;
   // Moving averages: of the requests per second, of their delays per second, and their quotient.
   double mean_total_rate_ = 0;
   double mean_delay_rate_ = 0;
@@ -93,7 +95,6 @@ class AdmissionController {
   Congestion congestion_;
 
   double base_rate_ = 0;  // The integral term of `rate_`. It is 0 if and only if that is.
-  Duration below_target_duration_{};
   uint32_t rate_ = 0;
   uint64_t revision_ = 0;
 };

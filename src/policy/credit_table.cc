@@ -10,9 +10,12 @@ using Seconds = std::chrono::duration<double>;
 // A bucket holds this many tokens, plus those of kBurstDuration. Its debt is at most twice that.
 constexpr double kMinBurstCount = 3;
 constexpr Seconds kBurstDuration = std::chrono::milliseconds(5);
-// What a prompt call takes from the bucket of the late ones, and that bucket's greatest debt as a
-// multiple of its size.
+// What a prompt call takes from the bucket of the late ones.
 constexpr double kPromptCallCost = 1.5;
+// What a late call takes if prompt ones have overtaken it. The rate rises quickly while a node has
+// room, and the backlog must not follow as quickly.
+constexpr double kOvertakenCallCost = 4;
+// The greatest debt of that bucket, as a multiple of its size.
 constexpr double kMaxLateDebtFactor = 5;
 
 }  // namespace
@@ -68,15 +71,18 @@ Duration CreditTable::GetWaitDuration(NodeId node, Time now, Priority priority) 
   return std::clamp(time, now, credit.expiry_time) - now;
 }
 
-void CreditTable::ChargeCall(NodeId node, Time now, Priority priority) {
+void CreditTable::ChargeCall(NodeId node, Time now, Priority priority, Time late_time) {
   if (!HasLimit(node, now)) return;
   Credit& credit = credits_[node];
   AddTokens(credit, now);
   const double max_balance = GetMaxBalance(credit);
   credit.balance = std::max(credit.balance - 1, -2 * max_balance);
-  credit.late_balance =
-      std::max(credit.late_balance - (priority == Priority::kPrompt ? kPromptCallCost : 1),
-               -kMaxLateDebtFactor * max_balance);
+  double cost = credit.prompt_time > late_time ? kOvertakenCallCost : 1;
+  if (priority == Priority::kPrompt) {
+    credit.prompt_time = now;
+    cost = kPromptCallCost;
+  }
+  credit.late_balance = std::max(credit.late_balance - cost, -kMaxLateDebtFactor * max_balance);
 }
 
 std::optional<CallCounts> CreditTable::TakeReport(NodeId node, Time now) {

@@ -24,6 +24,7 @@ class CreditTable {
   explicit CreditTable(const CreditTuning& tuning) : tuning_(tuning) {}
 
   CallCounter& counter() { return counter_; }
+  const CallCounter& counter() const { return counter_; }
   // Returns false if no node limits the client.
   bool MayHaveLimit(Time now) const { return now < last_expiry_time_; }
   // Gives each of `node_count` nodes the initial credit, until its SetRate.
@@ -43,7 +44,8 @@ class CreditTable {
   NodeId FindLimitingNode(std::span<const NodeId> nodes, Time now) const;
   // Returns the time until `node` admits a call.
   Duration GetWaitDuration(NodeId node, Time now, Priority priority) const;
-  void ChargeCall(NodeId node, Time now, Priority priority);
+  // `late_time` is when the call has become late, or would.
+  void ChargeCall(NodeId node, Time now, Priority priority, Time late_time);
   // Returns the counts since the last report to `node`, if the next one is due.
   std::optional<CallCounts> TakeReport(NodeId node, Time now);
 
@@ -55,6 +57,7 @@ class CreditTable {
     double late_balance = 0;
     Time update_time{};
     Time expiry_time = Time::min();
+    Time prompt_time{};  // Of the last prompt call.
     Time report_time{};
     CallCounts reported_counts;  // As of `report_time`.
     bool is_initial = false;

@@ -29,8 +29,7 @@ void RefusalPolicy::RecordExcessCall(Time now, const CallCounts& counts, size_t 
   }
   if (excess_count_++ == 0) baseline_ = counts;
   if (is_refusing_) return;
-  const CallCounts change = counts - baseline_;
-  const int64_t growth = int64_t{change.arrival_count} - change.completion_count;
+  const int64_t growth = (counts - baseline_).GetGrowth();
   if (now - phase_start_time_ < kRepeatDuration) {
     if (growth > 0) baseline_ = counts;
   } else if (std::cmp_greater_equal(growth,

@@ -198,6 +198,41 @@ INSTANTIATE_TEST_SUITE_P(Loads, OpenLoopScenario,
                          testing::Values(Overload{1, 3}, Overload{1, 5}, Overload{60, 1.5},
                                          Overload{60, 3}, Overload{60, 10}, Overload{200, 3}));
 
+class GoodputScenario : public OverloadScenario, public testing::WithParamInterface<double> {};
+
+// Each client sees too few calls to notice so small an excess, and must not queue all behind it.
+TEST_P(GoodputScenario, StaysAtTheCapacityJustAboveIt) {
+  ConnectClients(200);
+  RunLoad(1s, 0.7);
+  const Totals& early = RunLoad(6s, GetParam());
+  const Totals& later = RunLoad(2s, GetParam());
+  RunLoad(1s, 0.7);
+  const Totals& recovered = RunLoad(1s, 0.7);
+  Drain();
+  for (const Totals* totals : {&early, &later}) {
+    EXPECT_GT(totals->GetReadShare(), 0.85);
+    EXPECT_GT(totals->GetTradeShare(), 0.85);
+  }
+  EXPECT_EQ(recovered.failed_count + recovered.late_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Loads, GoodputScenario, testing::Values(1.0, 1.05, 1.15));
+
+// A read needs no sync, and a commit up to two.
+TEST_F(OverloadScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
+  ConnectClients(1);
+  for (SimProgram* node : cluster_.nodes()) {
+    node->storage->options().min_latency = 12ms;
+    node->storage->options().max_latency = 12ms;
+  }
+  RunLoad(3s, 3.6);
+  const Totals& totals = RunLoad(3s, 3.6);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.9);
+  EXPECT_GT(totals.GetTradeShare(), 0.9);
+  EXPECT_LT(totals.late_count, (totals.read_count + totals.trade_count) / 100);
+}
+
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
   ConnectClients(60);
   RunLoad(5s, 1.2);
@@ -311,8 +346,12 @@ TEST_P(ClosedLoopScenario, IsNeverRefused) {
   const Totals& totals = RunLoad(10s, 0, [this, step = 0]() mutable {
     if (step++ < 10) AddCallers(static_cast<size_t>(kCapacity) / 50);
   });
+  const Totals& later = RunLoad(1s, 0);
   Drain();
-  EXPECT_EQ(totals.failed_count, 0);
+  EXPECT_EQ(totals.failed_count + later.failed_count, 0);
+  if (!switches_clients_) {
+    EXPECT_LT(later.max_latency, ClientCoreOptions().timeout / 2);
+  }
   EXPECT_GT(totals.GetThroughputShare(), 0.9);
 }
 
