@@ -1,5 +1,7 @@
 # Credits from the nodes
 
+[newest-first](newest-first.md) has since replaced the order of waiting calls, the decision to refuse and the rise of the rate.
+
 ## Problem
 
 On the reference run, 200,000 offered operations per second gave a goodput of 197,000-200,000, and 300,000

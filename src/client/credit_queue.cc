@@ -115,7 +115,7 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
 bool CreditQueue::PrecedesNewCalls(const Call& call, NodeId node) const {
   const Time now = runtime_.GetTime();
   return (credits_.counter().IsClosedLoop() && !IsPrompt(call, now)) ||
- (GetElapsedShare(call, now) > kStarvationShare && !credits_.IsOverloaded(node, now));
+         (GetElapsedShare(call, now) > kStarvationShare && !credits_.IsOverloaded(node, now));
 }
 
 void CreditQueue::GrantCredit(Call& call, std::span<const NodeId> nodes, Priority priority) {
@@ -138,7 +138,8 @@ void CreditQueue::RefuseOldestCalls(NodeId node) {
   for (int count = 0; const Queue* queue = FindQueue(node);) {
     Call& call = *queue->begin()->second;
     if (HasGroupDecision(call, /*has_credit=*/true)) return;
-    if (!HasGroupDecision(call, /*has_credit=*/false) && ++count > kOldRefusalsPerNewRefusal) return;
+    if (!HasGroupDecision(call, /*has_credit=*/false) && ++count > kOldRefusalsPerNewRefusal)
+      return;
     RemoveCall(call);
     RefuseCall(call);
   }
@@ -170,11 +171,12 @@ void CreditQueue::ServeQueue(NodeId node, Queue& queue) {
     }
     const bool is_oldest_first = PrecedesNewCalls(*oldest, node);
     Call* newest = queue.rbegin()->second;
-    const bool is_newest_next =
-        HasGroupDecision(*newest, /*has_credit=*/true) ||
-        (IsPrompt(*newest, now) && !is_oldest_first && !HasGroupDecision(*oldest, /*has_credit=*/true));
+    const bool is_newest_next = HasGroupDecision(*newest, /*has_credit=*/true) ||
+                                (IsPrompt(*newest, now) && !is_oldest_first &&
+                                 !HasGroupDecision(*oldest, /*has_credit=*/true));
     Call& call = is_newest_next ? *newest : *oldest;
-    const Priority priority = is_newest_next || is_oldest_first ? Priority::kPrompt : Priority::kLate;
+    const Priority priority =
+        is_newest_next || is_oldest_first ? Priority::kPrompt : Priority::kLate;
     const Duration wait = credits_.GetWaitDuration(node, now, priority);
     if (wait > Duration::zero() && !HasGroupDecision(call, /*has_credit=*/true) &&
         !(is_oldest_first && share > kExemptionShare)) {

@@ -13,8 +13,8 @@ constexpr double kProportionalGain = 0.2;
 constexpr double kIntegralGainPerSecond = 0.8;
 constexpr double kMaxError = 1.5;
 constexpr double kMinError = -1;
-// A node's spare capacity is about inversely proportional to its queue delay, and so is the speed at
-// which the rate rises below the target.
+// A node's spare capacity is about inversely proportional to its queue delay, and so is the speed
+// at which the rate rises below the target.
 constexpr double kRiseGainPerSecond = 0.5;
 constexpr double kMaxRisePerSecond = 8;
 constexpr double kMinDelaySeconds = 1e-6;
@@ -27,8 +27,8 @@ constexpr Duration kLoadPeriod = std::chrono::milliseconds(128);
 // An overload is a congestion of this many intervals, whose delay is still near its peak.
 constexpr int kOverloadIntervalCount = 6;
 constexpr double kMinPeakShare = 0.9;
-// In a surge, the recent requests exceed the sustained rate by those of this time. Its delay and its
-// intervals then count several times.
+// In a surge, the recent requests exceed the sustained rate by those of this time. Its delay and
+// its intervals then count several times.
 constexpr double kSurgeSeconds = 0.06;
 constexpr double kSurgeDelayFactor = 2;
 constexpr int kSurgeIntervalWeight = 3;
@@ -72,7 +72,9 @@ void AdmissionController::EndInterval(Time now) {
   if (ComputeError(delay_seconds) <= kMinError) surplus_count_ = std::min(surplus_count_, 0.0);
   surplus_count_ = surplus_count_ * std::exp(-seconds / kSurplusAveragingSeconds) +
                    (total_rate - sustained_rate_) * seconds;
-  UpdateAverage(slow_delay_seconds_, std::min(delay_seconds, ConvertToSeconds(tuning_.target_delay)), seconds / kSlowDelayAveragingSeconds);
+  UpdateAverage(slow_delay_seconds_,
+                std::min(delay_seconds, ConvertToSeconds(tuning_.target_delay)),
+                seconds / kSlowDelayAveragingSeconds);
 
   const double old_base_rate = base_rate_;
   if (DetectOverload(delay_seconds)) CutRate(now);
@@ -93,7 +95,8 @@ double AdmissionController::ComputeError(double delay_seconds) const {
 // A stall of the process leaves a long queue too, but that shrinks within a few intervals.
 bool AdmissionController::DetectOverload(double delay_seconds) {
   const bool is_surge = surplus_count_ > kSurgeSeconds * sustained_rate_;
-  if ((is_surge ? kSurgeDelayFactor : 1) * mean_delay_seconds_ <= ConvertToSeconds(tuning_.overload_delay) ||
+  if ((is_surge ? kSurgeDelayFactor : 1) * mean_delay_seconds_ <=
+          ConvertToSeconds(tuning_.overload_delay) ||
       ComputeError(delay_seconds) <= 0) {
     congestion_ = {};
     return false;
@@ -144,8 +147,12 @@ void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
     // A stall counts as one interval, since no rate would have prevented it.
     base_rate_ *= std::exp(-kIntegralGainPerSecond * error * ConvertToSeconds(tuning_.interval));
   } else if (!congestion_.cut_time) {
-    const double spare_rise = kRiseGainPerSecond * (ConvertToSeconds(tuning_.target_delay) / std::max(slow_delay_seconds_, kMinDelaySeconds) - 1);
-    const double rise = std::max(-kIntegralGainPerSecond * error, std::min(spare_rise, kMaxRisePerSecond));
+    const double spare_rise =
+        kRiseGainPerSecond *
+        (ConvertToSeconds(tuning_.target_delay) / std::max(slow_delay_seconds_, kMinDelaySeconds) -
+         1);
+    const double rise =
+        std::max(-kIntegralGainPerSecond * error, std::min(spare_rise, kMaxRisePerSecond));
     base_rate_ *= std::exp(rise * ConvertToSeconds(std::min(elapsed, kMaxRiseInterval)));
   }
   base_rate_ = std::max(base_rate_, kMinCreditRate);

@@ -85,7 +85,8 @@ class AdmissionController {
   int64_t request_count_ = 0;  // These two are of the current interval.
   Duration delay_sum_{};
   double slow_delay_seconds_ = 0;  // A longer average, in which no sample exceeds the target.
-  // The recent requests beyond `sustained_rate_`. Those that queued in a stall only cancel its deficit.
+  // The recent requests beyond `sustained_rate_`. Those that queued in a stall only cancel its
+  // deficit.
   double surplus_count_ = 0;
   // Moving averages: of the requests per second, of their delays per second, and their quotient.
   double mean_total_rate_ = 0;

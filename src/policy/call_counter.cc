@@ -28,7 +28,8 @@ void CallCounter::EndWindow(Time now) {
   window_start_time_ = now;
   window_normal_count_ += normal_rate_ * seconds;
   if (!std::exchange(has_window_limit_, false)) {
-    normal_rate_ = std::exchange(next_normal_rate_, std::midpoint(next_normal_rate_, change.completion_count / seconds));
+    normal_rate_ = std::exchange(
+        next_normal_rate_, std::midpoint(next_normal_rate_, change.completion_count / seconds));
   }
   const bool is_constant = change.arrival_count >= kMinConclusiveArrivalCount &&
                            static_cast<double>(std::abs(peak_growth_ - last_peak_growth_)) <

@@ -18,7 +18,7 @@ struct CallCounts {
 
   uint32_t arrival_count = 0;     // All three may wrap around.
   uint32_t completion_count = 0;  // A refused call never completes.
-  uint32_t normal_count = 0;      // The completions at the rate that the client had without a limit.
+  uint32_t normal_count = 0;  // The completions at the rate that the client had without a limit.
 };
 
 class CallCounter {

@@ -1,0 +1,70 @@
+# The dip just above the capacity
+
+## Problem
+
+On the [reference run](reference-run.md#just-above-the-capacity) the goodput at 275,000-300,000 offered operations per second was far below that at 450,000.
+Four nodes on two cores with 300 clients reproduce it. At 110,000 offered they **committed 108,000 a second, and only 76,000, 57,000, 26,000 and 22,000 were on time** in four
+successive seconds, with 156 refusals. A read took 143 ms and a trade 186 ms, against 17 and 50 ms at 160,000 offered. So the nodes kept their throughput, and an operation waited once, before its first request.
+The guess that a trade queues twice was wrong. I did not time the stages of single trades.
+
+The second controller of [admission](admission.md) gave old calls the credit of new ones in three ways:
+
+| Rule | Why it fails near the capacity |
+| --- | --- |
+| Oldest first if the backlog is constant | An open loop within 3% of the capacity has a constant backlog too |
+| From 35% of the timeout on, oldest first at a discount, unless the backlog grows | A client with 300 calls a second needs 20 s to tell 5% of growth from chance |
+| Old calls get the tokens of a nearly full bucket | That is no spare capacity. The node lowers the rate until other clients' new calls lack as many |
+
+## Design
+
+- **The newest call goes first.** Goodput then does not depend on knowing whether the load is an open loop. A call that has waited for 25 ms needs a token of a second bucket,
+  which fills only while the rate exceeds 1.5 times that of the prompt calls.
+- **The node decides on refusals.** Clients add their arrivals and completions to a request every 100 ms, and the node sums them. Callers that switch clients cancel out in that sum.
+  The client's statistics and its discount are deleted. It only checks that its own backlog grows too, since callers that repeat refused calls would otherwise sustain an overload.
+- **Nothing starves below an overload.** From 68% of its timeout a call goes first, and from 80% it needs no token. A closed loop on many small clients passes its test by this rule instead of by chance.
+  A client whose backlog is constant to a quarter of the random variation serves in order.
+- **The rate rises in inverse proportion to the delay.** In a trace of a cold start, a node idled at 0.2 ms for 900 ms while its limit still bound. This replaces the gain that grew with time.
+- **A surge is a surplus of requests:** 60 ms worth above the sustained rate. The requests that queued in a stall only cancel its deficit. In a trace at 3x the first cut had come after 130 ms, at a delay of 62 ms.
+
+## Each change's gain
+
+The first three points are 92b0e92. It and its parent ran alternately on the quiet 32-core machine, three times each, for 5 s at each rate. Every audit was exact.
+
+| Offered | Goodput before, thousands | After | Late trades before | After |
+| --- | --- | --- | --- | --- |
+| 275,000 | 259, 245, 166 | 244, 275, 244 | 11, 22, 54% | 16, 0.5, 17% |
+| 300,000 | 178, 270, 208 | 271, 290, 276 | 53, 17, 39% | 15, 5.7, 11% |
+| 450,000 | 327, 304, 284 | 330, 325, 254 | 37, 46, 48% | 36, 37, 49% |
+
+The later changes have no such run. The simulator's figures are of one seed and 200 clients, in percent of the capacity, and differences below 3 are noise. The others are single runs of the small cluster on a shared machine.
+
+| Change | Measured | Without | With |
+| --- | --- | --- | --- |
+| The surplus as the sign of a surge | Simulated trades on time in the first 0.5 s at 1.5x; at 3x. Without any rule for surges | 71; 51 | 89; 81 |
+| That and the faster rise | Trades are late after a cold start, on the small cluster | 0.9 s | 0.3-0.5 s |
+| An overtaken call costs four tokens of the second bucket | Simulated late calls in three bursts with 100 clients | 3,303 | 2,800 |
+| Two old calls are refused for each new one, instead of all at once | The worst 100 ms of trades after the refusals start at 3x, on the small cluster | 1% of the throughput | 66%, 84% |
+| The normal rate leaves out the last 200 ms before a limit | Simulated trades on time in 8 s at 1.1x and 1.15x | 88, 88 | 95, 95 |
+| Starvation from 68% of the timeout instead of 55% | The worst half second at 1.5x, simulated | 76 | 88 |
+| A proportional gain of 0.25 instead of 0.14; it is now 0.2 | The first half second at 3x, simulated | 79 | 85 |
+| Order in an evident closed loop | Its slowest call, with one simulated client and 200 ms of queueing | 1.96 s | 0.68 s |
+| No probe in a client with under 200 excess calls a second, and a weaker test in the others | The slowest call of `OpenLoopScenario` cases 2 and 5 | 207, 265 ms | Under 125 ms |
+
+A scripted bank that saturates its home no longer collapsed in one run with native clients: 17,000, 18,000 and 21,000 operations a second were on time at 22,000, 30,000 and 60,000 offered.
+Votes do not queue apart from requests, as I had guessed, because a node reads its peers' input in full in each iteration. So no second signal was built.
+
+## What failed
+
+These were tuned through environment variables, and not committed.
+
+- A flag in the credit that stops late calls while the delay is above its target. Recovery was no better.
+- Buckets of 1.5 tokens instead of 3, and twice the integral gain. Neither changed a score.
+- Ending the limit at twice the node's requests, as before. With the faster rise one client still had its bulk then, sent it at once, and lost 2,076 of 16,000 calls. The factor is 16 now.
+- Putting a call that a node refused at the nearer end of its queue. It hid older calls, which timed out. The queue is now sorted.
+- A backlog whose mark follows each decline. Periodic disk stalls then counted as growth, and refusals never ended.
+
+## What stands in the way
+
+[overload-limits](bugs/bug-overload-limits.md) has the list. The greatest cost is the promise that a loss of capacity for three seconds refuses nothing: calls that near their timeout must then
+displace new ones, and the simulated goodput at 1.05x falls to about 80% from the third to the fifth second. The capacity also depends on the delay, through the size of batches. The nodes carried 330,000 a second with
+reads of 25 ms, but started limits at 275,000.
