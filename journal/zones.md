@@ -113,8 +113,8 @@ cluster of which most nodes are down.
 
 **The moves by memory are reverted.** The growth limit assumes equal shares of the copies, so the moves let a cluster
 accept more than fits after a failure. With nodes of 400, 800 and 800 MB filled to the first `-OOM`, the kill of a large
-one left 340-351 of 1,024 buckets unavailable in three runs; without the moves, none. The next attempt must first derive
-each node's reserve from the bytes that it would really take over.
+one left 340-351 of 1,024 buckets unavailable in three runs; without the moves, none. [The second attempt](placement-by-capacity.md) derives
+the reserve from the capacities.
 
 ## A restart without a drain
 `cluster restart` briefly stopped a whole zone at once, without a drain. That took 4.0 s for six nodes, with 60 late
@@ -125,6 +125,47 @@ reverted. Left to try: move only the zone's primaries first, and let large parti
 
 ## The table of goals
 
+`bench/failure_table.py`, at `5d0fbfc8`: twelve nodes in three zones and the main job at 10,000 ops/s, on five cores of a shared machine that also run the load.
+Three runs each; the figure is the longest trade, with the late ones in brackets. The faults lasted 4 to 8 s. No call failed, and every audit and history was exact.
+The figures of `8d9099d` are from an earlier measurement on eight cores, so nothing here is an alternating comparison.
+
+| Row | `8d9099d` | Now | Target |
+| --- | --- | --- | --- |
+| `zone-with-leaders` | 1.3-2.3 s | 467, 385, 346 ms (667, 484, 450). The third run also evicted one healthy node | 500 ms |
+| `zone-without-leaders` | | 147, 83, 101 ms (26, 0, 3) | 200 ms |
+| `zone-link` | 3-4 s | 320, 330, 302 ms (328, 329, 266) | 500 ms |
+| `controller-zone` | 6 s | 268, 365, 236 ms (317, 444, 223); only its own nodes evicted | 1 s |
+| `slow-disks` | 94% late | Late trades for 0.6, 0.5, 0.6 s; `degraded` | 2 s |
+| `packet-loss` | 3% late | 0%, 0%, 0.03% late; none excluded | 0.05% |
+| `client-path` | Fails throughout | 165, 170, 167 ms (30, 37, 26) | 500 ms |
+| `slow-data-path` | Up to 10 s | Late trades for 1.8, 1.5, **2.3 s**; an earlier build had 1.4, 1.1, **2.1 s** | 2 s |
+| `zone-return`, of 4 nodes | At most 104 late | No late trade | None |
+| The same of 66 nodes | 1,085 late | **Not run**: the machine had no free cores | None |
+| `rolling-restart`, with 1.2M accounts | 185 s | **27.1, 23.7, 22.8 s** (0, 0, **68**). The load ran for the first 25 s | 20 s, none |
+| `small-node`: 256 MB and five of 1 GB | 25% | `-OOM` at 2,960, 2,951, 2,953 MB, against 666 MB before the change (one run) | 85% |
+
+The last row is 96% of the 3,083 MB that the growth limits added up to before the change, and 99% of today's. The restart with data is in [restart.md](restart.md).
+
+| Change | Its own gain |
+| --- | --- |
+| etcd's election timeout of 150 ms instead of 250 | 357, 402, 388 ms instead of 510, 416, 439, alternating. It needs disks that sync well within that time |
+| A rolling restart by zone | None alone: 221 s in one run, because the pace of moves was the limit. Longer bursts on a prompt link, `ff8d6ebd`, brought the rest |
+| No refill between two zones, `12216c7e` | A wrong guess, and reverted: 28-37 s. It copies a sixth less, but two nodes receive a whole drain. Two such runs shared the machine, so the loss is uncertain |
+
+### At 1,000 nodes
+
+In the planner's test, the default of 16,384 buckets gives each node 32 or 33 copies, and a new client's map has 278 KB. More buckets would enlarge
+both the map and the delta of a zone's loss, so the default stays. Idle connections are not closed: a client connects only to the nodes that it uses, and with
+uniform keys it uses each of them every few seconds. Only gateways between the clients and the nodes lower that count.
+
+### What stands in the way
+
+- **A zone's loss after an exclusion.** While a backup is log-only, the loss of its primary makes requests wait for an image from the base, which is the starved node.
+  Copying before the exclusion would keep that node in the path for 1 to 2 s of each episode. The base would have to take the suffix, and
+  serve with the same log-only backup. That changes the view change, and is not built.
+- **A slow data path** is seen only through the time for which partners suspect the node. One loaded link does not tell which end is slow.
+- **A rolling restart** copies every bucket twice. A drained node that kept its copies as a base would save the refill.
+
 ## Questions for 39 machines
 
 One machine has no network delay, and its etcd members share one scheduler. So it cannot answer these:
@@ -132,3 +173,25 @@ One machine has no network delay, and its etcd members share one scheduler. So i
 1. Does the loss of a zone with both leaders stay under 0.5 s with real round trips and 200 clients, and which step takes the time?
 2. Does an election timeout of 150 ms cause elections in a healthy cluster on shared virtual machines?
 3. Do the probes for relays harm a failover, or move links although no path is cut? How many trades of the main job are late?
+
+39 six-core servers in three zones, three four-core machines for etcd and the controllers, and 20 four-core load machines, at `5d0fbfc8`. One cluster, with no machine left
+out; its traffic passes tunnels on those cores. 7.8M accounts, 3,194 buckets, 200 clients, 58,500 ops/s and versioned trades. Both audits were exact, five histories of 27,515
+calls had no violation (skew bound 10 ms), and no call failed or ended unknown.
+
+**The main job had 6 late trades of 935,403 (0.0006%)** in 80 s, with two kills, a pause, a partition and an empty disk. Trades took 7.7 ms (p50) and 29 ms (p99). Six nodes were excluded as slow by its end.
+
+Then a zone of 13 nodes was cut off four times, for 10 s each. The times are from the fault, in ms:
+
+| The zone had | etcd's leader | Takeover | First verdict | Stored | The first node's buckets serve | Longest trade | Late trades |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Both leaders | 199 | 268 | 323 | 334 | 370 | 481 | 3,525 |
+| Both leaders | 206 | 256 | 315 | 327 | 357 | 459 | 3,476 |
+| Both leaders | 247 | 255 | 298 | 307 | 349 | **690** | 3,655 |
+| Neither | | | 43 | 49 | 93 | **275** | 1,011 |
+
+The last two columns cover the whole run of 17 s. In the last row only 173 late trades were at the fault, and the others in later stalls, mostly while the copies were rebuilt.
+
+1. The stall was 419, 384 and 462 ms by the benchmark's measure, and 142 ms without the leaders. The election and the nodes' reports now take about equally long, so
+   a still shorter timeout would gain little. The new controller then needs 43-59 ms for its first verdict. The broadcast that took 0.3 s on 200 nodes is too small here to matter, and is unchanged.
+2. No. In four minutes etcd elected a leader only at its start, in the three cuts, and for one planned transfer.
+3. The nodes accepted no relay in the main job, and 343-397 channels in each loss with the leaders, which is two probes for each client. No run without the probes was made.
