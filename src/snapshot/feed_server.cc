@@ -5,6 +5,7 @@
 
 #include "common/planted_bug.h"
 #include "protocol/incarnation_tags.h"
+#include "snapshot/replay_evaluator.h"
 
 namespace pairkv {
 namespace {
@@ -68,6 +69,10 @@ void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
     if (time_ms != 0) oldest_time_ms = std::min(oldest_time_ms, time_ms);
   }
   gauges["feed_oldest_ms"] = now_ms - oldest_time_ms;
+  const Bucket* home = buckets.FindPrimary(kStandbyHome);
+  if (const auto marker = home != nullptr ? InspectStandby(home->state.table()).marker : std::nullopt) {
+    gauges["standby_lag_ms"] = SubtractSaturating(now_ms, marker->position / 1000);
+  }
 }
 
 void FeedServer::OnRequest(Channel& channel, const FeedRequest& request) {
