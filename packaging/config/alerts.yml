@@ -108,3 +108,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "More than 5 failovers in 15 minutes. `pairkv status` lists their reasons."
+      - alert: PairkvFeedBacklog
+        expr: pairkv_node_feed_used_percent > 25 or pairkv_node_feed_oldest_seconds > 60
+        labels: {severity: page}
+        annotations:
+          summary: "The feed of {{ $labels.instance }} is not being archived, and will get a gap."
+      - alert: PairkvFeedGap
+        expr: increase(pairkv_feed_archive_gaps_total[15m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "The feed has a gap. Take a backup."
+      - alert: PairkvStandbyBehind
+        expr: pairkv_node_standby_lag_seconds > 60
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The standby lacks the last {{ $value | humanizeDuration }} of its source."

@@ -58,6 +58,11 @@ Table BuildSummary(const StatusReport& report) {
                          get("/undecided_transactions/oldest_node"),
                          get("/undecided_transactions/count"));
   }
+  std::string feed = "off";
+  if (report["feed"]["buckets"] != 0) {
+    feed = fmt::format("on in {} buckets; {} ms unarchived, {}% of the retention",
+                       get("/feed/buckets"), get("/feed/oldest_ms"), get("/feed/used_percent"));
+  }
   return {
       .title = "Cluster " + get("/cluster_id"),
       .rows = {{"Health", get("/health")},
@@ -71,6 +76,7 @@ Table BuildSummary(const StatusReport& report) {
                {"Lost buckets", get("/buckets/lost")},
                {"Planned moves", get("/moves")},
                {"Failovers", get("/failover_count")},
+               {"Feed", feed},
                {"Oldest undecided trade", oldest}}};
 }
 

@@ -156,6 +156,19 @@ void CollectKeyStatistics(ClusterProbe& probe, const std::vector<std::string>& a
   }
 }
 
+Json SummarizeFeed(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
+  uint64_t bucket_count = 0;
+  uint64_t used_percent = 0;
+  uint64_t oldest_ms = 0;
+  for (const absl::StatusOr<NodeStatus>& status : node_statuses) {
+    if (!status.ok()) continue;
+    bucket_count += GetMetric(status->gauges, "feed_buckets");
+    used_percent = std::max(used_percent, GetMetric(status->gauges, "feed_used_percent"));
+    oldest_ms = std::max(oldest_ms, GetMetric(status->gauges, "feed_oldest_ms"));
+  }
+  return {{"buckets", bucket_count}, {"used_percent", used_percent}, {"oldest_ms", oldest_ms}};
+}
+
 Json SummarizeUndecided(const std::vector<absl::StatusOr<NodeStatus>>& node_statuses) {
   uint64_t total_count = 0;
   uint64_t oldest_ms = 0;
@@ -214,6 +227,7 @@ StatusReport BuildStatusReport(const ClusterStatus& cluster,
                  {"eviction_suspended", cluster.is_eviction_suspended},
                  {"failover_count", cluster.failover_count},
                  {"undecided_transactions", SummarizeUndecided(node_statuses)},
+                 {"feed", SummarizeFeed(node_statuses)},
                  {"hot_keys", ListHotKeys(node_statuses)},
                  {"read_keys", Json::array()},
                  {"contended_keys", Json::array()},

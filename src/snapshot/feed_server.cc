@@ -70,7 +70,8 @@ void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
   }
   gauges["feed_oldest_ms"] = now_ms - oldest_time_ms;
   const Bucket* home = buckets.FindPrimary(kStandbyHome);
-  if (const auto marker = home != nullptr ? InspectStandby(home->state.table()).marker : std::nullopt) {
+  if (const auto marker =
+          home != nullptr ? InspectStandby(home->state.table()).marker : std::nullopt) {
     gauges["standby_lag_ms"] = SubtractSaturating(now_ms, marker->position / 1000);
   }
 }

@@ -17,6 +17,8 @@ namespace {
 // batches.
 constexpr size_t kReadAheadBatchCount = 8;
 constexpr size_t kMinBatchBytes = 1024;
+// Without new events, only an inspection shows that the standby was promoted.
+constexpr Duration kIdleInspectionInterval = std::chrono::seconds(10);
 
 size_t CountEventBytes(const FeedEvent& event) {
   size_t byte_count = 0;
@@ -120,7 +122,11 @@ void StandbyFollower::SendBatch() {
   if (events_.empty() && read_status_.ok()) ReadEvents();
   if (read_position_ <= marker_.position) {
     if (!read_status_.ok() || options_.stops_at_end) return done_(read_status_);
-    return send_timer_.Start(options_.poll_interval);
+    if (runtime_.GetTime() - progress_time_ < kIdleInspectionInterval) {
+      return send_timer_.Start(options_.poll_interval);
+    }
+    progress_time_ = runtime_.GetTime();
+    return retry_timer_.Defer();
   }
   std::map<BucketId, ByteBuffer> mutations;
   FeedTimestamp position = 0;

@@ -19,6 +19,9 @@ tests:
       - {series: pairkv_node_data_bytes, values: 1000000000x20}
       - {series: pairkv_node_disk_free_bytes, values: 3000000000x10 1000000000x10}
       - {series: pairkv_certificate_expiry_timestamp_seconds, values: 1210500x20}
+      - {series: pairkv_node_feed_used_percent, values: 2x10 30x10}
+      - {series: pairkv_feed_archive_gaps_total, values: 0x10 1x10}
+      - {series: pairkv_node_standby_lag_seconds, values: 1x10 90x10}
       - {series: pairkv_ready, values: 1x10 0x10}
       - {series: 'pairkv_resp_request_seconds_bucket{le="0.0128"}', values: 0+60x10 600x10}
       - {series: 'pairkv_resp_request_seconds_bucket{le="0.2048"}', values: 0+60x21}
@@ -30,7 +33,7 @@ tests:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 20m
-        exp_samples: [{labels: "{}", value: 17}]
+        exp_samples: [{labels: "{}", value: 20}]
   # A healthy cluster does not hide another, and each alert names its cluster.
   - interval: 1m
     input_series:

@@ -235,6 +235,17 @@ TEST(StandbyScenario, APromotionAmongBatchesKeepsWholeTransactionsAndTheirTokens
   }
 }
 
+TEST(StandbyScenario, AnIdleFollowerEndsAfterThePromotion) {
+  History history;
+  Site standby(/*seed=*/1);
+  ASSERT_EQ(standby.Restore(history.backups), absl::OkStatus());
+  ASSERT_EQ(standby.FollowToEnd(history.archive), absl::OkStatus());
+  Followers followers(standby, history.archive);
+  standby.cluster.RunFor(1s);
+  ASSERT_EQ(standby.Promote(), absl::OkStatus());
+  EXPECT_TRUE(standby.cluster.RunUntil([&] { return followers.failures.size() == 2; }, 15s));
+}
+
 TEST(StandbyScenario, TokensExpireOnlyAfterThePromotion) {
   History history;
   Site standby(/*seed=*/1);
