@@ -79,11 +79,6 @@ absl::Status ArchiveReader::PollEvents(FeedTimestamp until, EventVisitor visit) 
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> ArchiveReader::HasAdjacentBlock() {
-  PAIRKV_TRY_VALUE(location, FindAdjacentBlock());
-  return location.has_value();
-}
-
 absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::FindAdjacentBlock() {
   for (const auto& [segment, offset] :
        {std::pair(position_, uint64_t{0}), std::pair(next_segment_, next_offset_)}) {

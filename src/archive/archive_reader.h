@@ -45,8 +45,6 @@ class ArchiveReader {
   // As ReadEvents, for a caller that polls. Most calls do not list the directory, so it may return
   // before the end of the archive.
   absl::Status PollEvents(FeedTimestamp until, EventVisitor visit);
-  // Does not list the directory, so it may return false although the archive has grown.
-  absl::StatusOr<bool> HasAdjacentBlock();
 
  private:
   struct Location {

@@ -80,7 +80,7 @@ class FeedMerger {
     std::vector<uint64_t> skipped_versions;
     uint64_t max_version = 0;
     uint64_t last_time_ms = 0;
-    std::optional<FeedChunk::Loss> loss;  // Until its gap is delivered.
+    std::optional<FeedLoss> loss;  // Until its gap is delivered.
     Probe probe;
   };
   using ReadyItem = std::tuple<uint64_t, uint64_t, Transaction*>;  // Its time and number.

@@ -13,6 +13,7 @@ namespace pairkv {
 namespace {
 constexpr Duration kFeedStallTimeout = std::chrono::seconds(3);
 constexpr uint64_t kTimestampsPerMs = 1000;
+constexpr size_t kMinReplyShareBytes = size_t{512} << 10U;
 }  // namespace
 
 // A round ends when every bucket has answered a request of that round. It then delivers what had
@@ -48,6 +49,7 @@ class FeedReader::Implementation {
     FeedCursor acknowledged;
     uint64_t answered_round = 0;
     uint64_t fetched_time_ms = 0;  // The records up to this time have arrived.
+    uint64_t previous_fetched_time_ms = 0;  // Before the last reply.
     bool is_at_end = false;        // As of `answered_round`.
     bool is_awaited = false;       // It lacks a part of a transaction that is due.
   };
@@ -92,12 +94,15 @@ void FeedReader::Implementation::Poll() {
 }
 
 FeedRequest FeedReader::Implementation::BuildRequest(std::span<const BucketId> buckets) {
-  FeedRequest request{.settings = settings_, .max_bytes = options_.max_reply_bytes};
+  // The buffer holds two replies of each node, unless they would be small.
+  const size_t share_bytes = options_.max_buffered_bytes / 2 * buckets.size() / std::max<size_t>(buckets_.size(), 1);
+  FeedRequest request{.settings = settings_, .max_bytes = static_cast<uint32_t>(std::min<size_t>(options_.max_reply_bytes, std::max(share_bytes, kMinReplyShareBytes)))};
   request.items.reserve(buckets.size());
-  // A node sends its oldest records first, so its buckets advance together.
+  // A node sends its oldest records first, so its buckets advance together. Once the delivery has
+  // reached its last reply, it may send another, even if other nodes have filled the buffer.
   const bool is_behind = std::ranges::any_of(buckets, [this](BucketId bucket) {
     return buckets_[bucket].answered_round < round_ &&
-           buckets_[bucket].fetched_time_ms <= due_time_ms_;
+           buckets_[bucket].previous_fetched_time_ms <= due_time_ms_;
   });
   for (const BucketId bucket : buckets) {
     const BucketProgress& progress = buckets_[bucket];
@@ -134,7 +139,9 @@ bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply)
     const uint64_t time_ms =
         is_at_end ? reply.unix_time_ms
                   : std::min(SubtractSaturating(next_time_ms, 1), reply.unix_time_ms);
-    buckets_[bucket].fetched_time_ms = std::max(buckets_[bucket].fetched_time_ms, time_ms);
+    BucketProgress& progress = buckets_[bucket];
+    progress.previous_fetched_time_ms = progress.fetched_time_ms;
+    progress.fetched_time_ms = std::max(progress.fetched_time_ms, time_ms);
     RecordAnswer(bucket, round, is_at_end);
   };
   for (const BucketId bucket : reply.idle_buckets) record_fetch(bucket, /*is_at_end=*/true, 0);

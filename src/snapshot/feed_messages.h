@@ -33,18 +33,19 @@ struct FeedRequest {
   PAIRKV_FIELDS(id, map_version, settings, max_bytes, items)
 };
 
+// A change log does not continue from the requested `cursor`.
+struct FeedLoss {
+  FeedCursor cursor;
+  uint64_t dropped_version = 0;  // No change that is missing was applied above it.
+  PAIRKV_FIELDS(cursor, dropped_version)
+};
+
 // A committed state of a bucket's change log. With a `loss` or `prepared_attempts`, the primary's
 // epoch was confirmed afterwards.
 struct FeedChunk {
-  // The log does not continue from the requested `cursor`.
-  struct Loss {
-    FeedCursor cursor;
-    uint64_t dropped_version = 0;  // No change that is missing was applied above it.
-    PAIRKV_FIELDS(cursor, dropped_version)
-  };
   BucketId bucket = 0;
   FeedCursor start;  // Of `bytes`.
-  std::optional<Loss> loss;
+  std::optional<FeedLoss> loss;
   std::string_view bytes;  // The last record may be incomplete.
   bool is_at_end = false;
   std::optional<std::vector<AttemptId>> prepared_attempts;  // For a probe, at the end.
