@@ -48,10 +48,10 @@ class FeedReader::Implementation {
   struct BucketProgress {
     FeedCursor acknowledged;
     uint64_t answered_round = 0;
-    uint64_t fetched_time_ms = 0;  // The records up to this time have arrived.
+    uint64_t fetched_time_ms = 0;           // The records up to this time have arrived.
     uint64_t previous_fetched_time_ms = 0;  // Before the last reply.
-    bool is_at_end = false;        // As of `answered_round`.
-    bool is_awaited = false;       // It lacks a part of a transaction that is due.
+    bool is_at_end = false;                 // As of `answered_round`.
+    bool is_awaited = false;                // It lacks a part of a transaction that is due.
   };
   // The clocks in the replies of one round.
   struct NodeTimes {
@@ -95,8 +95,11 @@ void FeedReader::Implementation::Poll() {
 
 FeedRequest FeedReader::Implementation::BuildRequest(std::span<const BucketId> buckets) {
   // The buffer holds two replies of each node, unless they would be small.
-  const size_t share_bytes = options_.max_buffered_bytes / 2 * buckets.size() / std::max<size_t>(buckets_.size(), 1);
-  FeedRequest request{.settings = settings_, .max_bytes = static_cast<uint32_t>(std::min<size_t>(options_.max_reply_bytes, std::max(share_bytes, kMinReplyShareBytes)))};
+  const size_t share_bytes =
+      options_.max_buffered_bytes / 2 * buckets.size() / std::max<size_t>(buckets_.size(), 1);
+  FeedRequest request{.settings = settings_,
+                      .max_bytes = static_cast<uint32_t>(std::min<size_t>(
+                          options_.max_reply_bytes, std::max(share_bytes, kMinReplyShareBytes)))};
   request.items.reserve(buckets.size());
   // A node sends its oldest records first, so its buckets advance together. Once the delivery has
   // reached its last reply, it may send another, even if other nodes have filled the buffer.

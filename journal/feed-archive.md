@@ -1,0 +1,82 @@
+# The feed's archive, and restores to a time
+
+All figures are from a shared 32-core machine with a load average of 5 to 30, and are single runs unless
+stated. One catch-up took 13 s in one run and 46 s in another, so they show orders of magnitude.
+
+## Problem
+The nodes keep transactions only until a reader acknowledges them. Something must store them through kills,
+power losses and full disks, and combine them with a backup. At 300,000 ops/s that is 120,000 transactions
+and about 115 MB a second.
+
+## The files
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where is the reader's position? | A separate file: two files to commit atomically | In each block, so one checksum commits both |
+| How large is it? | Whole: 200 kB a block, 17 GB a day at one block a second | The buckets that changed. The first block of a segment has all |
+| A torn tail | Truncating it: a follower's offset becomes wrong, and damage in the middle would delete good blocks | A restart opens a segment that is named after the last good position, and so hides the tail |
+| Damage or a torn tail? | A file with the synced size | One block for each sync, so any later valid header proves damage |
+| Seeking | An index file | File names, then headers; at most 8,192 blocks |
+| Compression | Not tried: the benchmark's values are random, so it could not show a gain | |
+
+The first design let followers read any block with a valid checksum. That needs a deterministic order, but a
+restarted reader may deliver the same transactions in another valid one. A follower that had read an unsynced
+block would then resume at a position with another meaning. So a *seal* follows each sync, and readers wait for
+it. It costs a second sync for each block, at most 10 a second.
+
+A seeded test kills the writer at every step, fails writes and syncs, loses power, and lets a follower read between
+all steps. It found one bug. After a failed sync, an empty segment hides the block. The retry deleted and created
+that segment again, and a kill in between let the next process adopt a block that never reached the disk. It is
+now replaced by a rename.
+
+Damage in the newest segment breaks the chain of positions, and the archiver then refuses to continue. A stale
+position could repeat transactions, and a repeated `APPEND` corrupts a restore.
+
+## Restoring
+A backup stores each bucket's highest version. A transaction is in the backup if all its parts are at or below
+those, which also covers prepared writes that the backup has applied. I first planned two timestamps for each backup
+and a comparison of each key's version; the feed then turned out to need no timestamps.
+
+Applying transactions to the new cluster would cost a commit for each, and could not write tokens. The restore
+instead groups the changes by bucket (256 MB of buffers, then a temporary file), and merges each bucket with its
+backup. The existing restorer and exporter see an ordinary backup.
+
+The rollback compares two replays of the changed buckets, so it scans no cluster, and its dry run needs none.
+Version checks would not stop a client from creating a key meanwhile. So it writes, waits for its own writes in the
+feed, and compares again: it succeeds only if one point of the serial order has all the earlier values.
+
+| Input | `read` | `read --key` | `export --until` | Dry run | `--apply` | `restore --until` | Most memory |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| One key | 0.07 s | 0.06 s | 0.10 s | 0.07 s | 1.6 s | 0.55 s | 44 MB |
+| 6,000 values of 100 kB | 1.6 s | 0.21 s | 1.8 s | 1.1 s | 6.2 s | 3.1 s | 125 MB |
+| 20 hashes of 100,000 fields | 0.17 s | 0.04 s | 1.5 s | 2.3 s | 7.5 s | 2.8 s | 84 MB |
+| 2M keys, 755,000 transactions (1.6 GB) | 7.3 s | 1.0 s | 6.8 s | 3.9 s | | | 385 MB |
+| 2M keys, 1.34M transactions (1.3 GB) | | | | | 18 s | 7.5 s (the backup alone: 1.4 s) | 446 MB |
+
+`read --key` scans its whole time range at 1.5 GB/s, so a day at the peak rate would take two hours. A Bloom filter of
+the keys in each segment would help for idle players only.
+
+## Catching up
+The worst gap was in the reader. After a bulk load of 1M accounts it advanced by 1 ms in each 30 ms round, took
+700 MB, and ran into gaps for good. Each bucket got a share of the reply in proportion to its backlog. That cut
+records, and the reader knew only the time of each bucket's last whole record, so some bucket always held all back.
+
+| Change | Result |
+| --- | --- |
+| A node sends its oldest records first, each chunk names its next record's time, and the reader pauses whole nodes | The same load, on fewer cores, had no gap and took 108 MB. A backlog of 1.34M transactions took 13 s on two cores |
+| Huge pages | 8.0 s to 6.5 s for 400,000 transactions, and 3.9 s to 2.7 s of user time |
+| A buffer of 16 MB instead of 64, for fewer cache misses | 15 s instead of 8. With a full buffer only the slowest node sent, and each round has a fixed cost |
+| The next request before the merge, a prefetch and a cached time range (`ac8719db`) | 4.6 s against 4.7 s without the early request; reverted |
+| A buffer of 192 MB | 4.8 s against 4.7 s |
+| With a full buffer, every node sends whose last reply is being delivered | 7.3 s against 8.0 and 9.2 s, which is within the noise. It is meant for the 46 s run above, which had four times the user time, and for many nodes. Neither is measured |
+
+**300,000 ops/s is not shown.** The most that the free cores could offer was about 55,000 transactions a second,
+at which the archiver took 0.51 cores, and the archive's end was 0.36 s old (p99 0.59 s). The best catch-up, of
+103,000 a second, is below the peak's 120,000. One thread receives, merges and encodes, and its profile is flat
+cache misses: 14% in the heap of ready transactions, 13% in copies, 10% in walks over all buffered transactions and
+over 20% in allocations. Next: encode on the writer's thread, and keep a round's records in their reply's buffer.
+
+## Faults
+`bench/feed.py --nodes 4 --accounts 100000 --clients 100 --rate 30000 --duration 62 --faults
+kill,pause,partition,empty-disk`, before the changes above: the archiver was killed 10 times, the first backup and
+the feed equalled the cluster, and coins and items were conserved at 100 random points. The archive's end was at most
+1.6 s old.
