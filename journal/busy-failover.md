@@ -1,0 +1,78 @@
+# A failover of busy nodes
+
+## Problem
+
+With faults, 32-51% of the [reference run's](reference-run.md#with-faults) trades were late at 200,000 ops/s, against a goal of 0.01%. **That goal is still missed**, and no quiet run
+shows by how much. Unless stated, the figures are from single runs on a shared machine: five pinned nodes, 8,192 buckets, 1.5M accounts, 600 clients on 20 threads, logs in memory,
+and a fault every 10 s that lasts 5 s. `perf` took stacks at 2 kHz around each fault, and I drew each core's samples on one time axis.
+
+## The least that is possible
+
+At 200,000 ops/s the goal allows 60 late trades for each fault. Each millisecond 22 trades touch a failed node of eight, so all but 3 ms of them must end within 100 ms, backlog included.
+Seven nodes carry about 227,000 ops/s, so 12% of their time is left for the takeover, the backlog and the repair.
+
+| A pause at 95,000 ops/s, ms after it | Least | Measured, before the last change to the clients' delta | What happens |
+| --- | --- | --- | --- |
+| Verdict | 38 | 39 | A ping after 8 ms, and the timeout of 30 |
+| Stored and sent | 42 | 48 | Planning 2.5, etcd 3, encoding 1.5 |
+| The buckets serve | 45 | 60-63 | Each survivor: 2.5 for the routes, 2.5 to install suffixes, 3.5 to start epochs, and two hops |
+| Clients have the routes | 45 | 53-100 | See the second row below |
+| Stalled reads end: 50%, 90% | 50 | 81, 98 | |
+| Stalled trades end: 50%, 90% | 55 | 96, 117 | Two more round trips, through the backlog |
+
+A kill's verdict takes 10 ms, so it made at most one trade late in the four runs with spare CPU time and these bucket counts.
+
+## What it cost, and what changed
+
+Only the first change has a gain of its own that was measured. The others have the cost that they address.
+
+| Cost | Evidence | Change |
+| --- | --- | --- |
+| Half of the survivors got all new primaries, because each pair had one direction | 2,458 and 1,639 primaries | Pairs alternate after 32 buckets: 2,064 and 2,032. Every partner then also awaits answers, so the [reverted ping](failover-bytes.md#detection) is not needed |
+| A node sent 256 KiB of map replies in each iteration, or 10 deltas, and encoded them again after each batch of activations | Clients applied deltas from 53 to 100 ms | 2 MiB, and a reply that was current when the request became due |
+| Each client polled two nodes, and got the delta twice | TCP sends were 20% of the survivors' time in the takeover | One poll and a ping, if the delta exceeds a datagram |
+| A node of eight has about 4,096 routes, the limit of one swap | 6,554 routes took 28 ms, and 3,277 took 9 | 8,192 packed routes |
+| Images took about 20% of the survivors' time, also while those had a backlog | Single reads took up to 1 s for 1.6 s after a pause | `CopyPacer` on both ends, and `CopyPause` from the target |
+| Each installed image caused a swap, and a map change in every node | A control core at 100% throughout a repair | One swap in 50 ms |
+| Suffixes were counted every 10 ms, over all buckets | 1.9% of the samples | Only when a limit may be near |
+| A returned node was not refilled when the next one failed | 7,706 copies on that one, against a mean of 6,554 | Bursts double while they are installed promptly. A base's suffix may be half of the image. Returns of 3,277 buckets then took about 1 s |
+| After a partition, clients' old channels were still in their backoff | Reads of up to 160 ms for 0.5 s, all at or with the returned node | A silent channel to a node that is down or returns is dropped. This probably explains the [stall of 0.7 s](failover-bytes.md#a-return-after-a-partition) too; only the simulator confirms the fix |
+
+## Results
+
+| 95,000 ops/s, one run each, in turn | Late trades | Kill | Pause | Partition |
+| --- | --- | --- | --- | --- |
+| c9192ee | 2.74% | 126 | 5,211 | 10,302 |
+| bbe640d | 1.27% | 4,928 | 774 | 1,542 |
+
+The machine was slower then than for the timeline, and these nodes were at their capacity. The new program's 4,737 late trades from 2.7 to 7.8 s after the kill were not traced.
+With the machine less busy, two intermediate builds had 0.045% at 100,000 ops/s and 0.035% at 95,000, nearly all in the first 100 ms of a pause or partition. The starting commit had 0.018% at 70,000.
+While the host stole 18% of the CPU time, bbe640d had 45%. Three alternating runs of each program were not completed.
+
+The reference run of 4d5ec88's changes, with four faults in 60 s, three times. **The host stole 26-43% of the CPU time that the machine asked for**, and four of the six phases were stalled for most of their time. Every audit was exact.
+
+| Offered ops/s | Late trades | Kill, pause, partition and empty disk in the best run |
+| --- | --- | --- |
+| 150,000 | 21%, 61%, 0.98% | 4,206, 6,400, 3,005, 4,001; 70% of them in the takeover |
+| 200,000 | 98%, 25%, 30% | 247,988, 155,865, 42,352, 67,959 |
+
+Five nodes with 3.2 GB each on one disk, at 5,000 ops/s: after a kill all four survivors sent and received at once, and finished together after 9.3 s. That is 350 MB/s. Their cores were the limit,
+not the network or the disk: 22% user, 38% kernel, 22% stolen and 18% idle or waiting for the disk.
+
+## What failed
+
+| Attempt | Result |
+| --- | --- |
+| One poll for every map | `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves` got 324, 95 and 222 commits from 48 callers in three variants, against 470, and calls timed out. I know of no mechanism but the shifted timing, so **contending scripts probably have a collapse that the test's one seed misses**. It is open. Small maps keep two polls, which cost no more than a ping |
+| Pairs that alternate from the second, fourth or tenth bucket | Scenarios with 28 buckets failed, and 400 nodes got 14 partner hosts after doubling instead of 12. So clusters above about 100 nodes keep one direction |
+| Counting suffixes as if they grew by at most 512 MB/s | The simulator exceeded a limit by 1%. The bound is now 4 GB/s |
+| Tell clients only that a node is down, and let rejections carry the routes | Rejected by arithmetic: a client would meet nine wrong routes in 100 ms, which cost four times one delta |
+| One poll for all clients that share a map | Not built: only the benchmark shares maps |
+
+## What stands in the way
+
+1. Spare capacity. In every run in which the survivors were saturated, the late trades lasted for seconds, whatever the takeover did.
+2. Detection and the swap take half of the 100 ms. Counting the timeout from the first unanswered batch would save 8 ms, for more wrong verdicts.
+3. A primary could send its first batch behind the suffix, instead of awaiting the result: about 5 ms. It needs a change of the model.
+4. The thread that prefaults huge pages took 12 ms of one pinned survivor's core within 35 ms.
+5. Slower images widen the window for a second failure, after which a base must send a whole image before its bucket serves. In the run with 18% steal, a repair was half done after 6 s.
