@@ -20,7 +20,7 @@ Seven nodes carry about 227,000 ops/s, so 12% of their time is left for the take
 | Stalled reads end: 50%, 90% | 50 | 81, 98 | |
 | Stalled trades end: 50%, 90% | 55 | 96, 117 | Two more round trips, through the backlog |
 
-A kill's verdict takes 10 ms, so it made at most one trade late in the four runs with spare CPU time and these bucket counts.
+A kill's verdict takes 10 ms, so it made at most one trade late in the three runs with spare CPU time and these bucket counts.
 
 ## What it cost, and what changed
 
@@ -31,12 +31,12 @@ Only the first change has a gain of its own that was measured. The others have t
 | Half of the survivors got all new primaries, because each pair had one direction | 2,458 and 1,639 primaries | Pairs alternate after 32 buckets: 2,064 and 2,032. Every partner then also awaits answers, so the [reverted ping](failover-bytes.md#detection) is not needed |
 | A node sent 256 KiB of map replies in each iteration, or 10 deltas, and encoded them again after each batch of activations | Clients applied deltas from 53 to 100 ms | 2 MiB, and a reply that was current when the request became due |
 | Each client polled two nodes, and got the delta twice | TCP sends were 20% of the survivors' time in the takeover | One poll and a ping, if the delta exceeds a datagram |
-| A node of eight has about 4,096 routes, the limit of one swap | 6,554 routes took 28 ms, and 3,277 took 9 | 8,192 packed routes |
+| A node of eight has about 4,096 routes, the limit of one swap | 6,554 routes took 15-28 ms on one control core, and 3,277 took 9 on two | 8,192 packed routes |
 | Images took about 20% of the survivors' time, also while those had a backlog | Single reads took up to 1 s for 1.6 s after a pause | `CopyPacer` on both ends, and `CopyPause` from the target |
 | Each installed image caused a swap, and a map change in every node | A control core at 100% throughout a repair | One swap in 50 ms |
 | Suffixes were counted every 10 ms, over all buckets | 1.9% of the samples | Only when a limit may be near |
 | A returned node was not refilled when the next one failed | 7,706 copies on that one, against a mean of 6,554 | Bursts double while they are installed promptly. A base's suffix may be half of the image. Returns of 3,277 buckets then took about 1 s |
-| After a partition, clients' old channels were still in their backoff | Reads of up to 160 ms for 0.5 s, all at or with the returned node | A silent channel to a node that is down or returns is dropped. This probably explains the [stall of 0.7 s](failover-bytes.md#a-return-after-a-partition) too; only the simulator confirms the fix |
+| After a partition, clients' old channels were still in their backoff | Reads of up to 160 ms for 0.5 s, mostly at the returned node | A silent channel to a node that is down or returns is dropped. This probably explains the [stall of 0.7 s](failover-bytes.md#a-return-after-a-partition) too; only the simulator confirms the fix |
 
 ## Results
 
