@@ -50,6 +50,9 @@ The later changes have no such run. The simulator's figures are of one seed and 
 | Order in an evident closed loop | Its slowest call, with one simulated client and 200 ms of queueing | 1.96 s | 0.68 s |
 | No probe in a client with under 200 excess calls a second, and a weaker test in the others | The slowest call of `OpenLoopScenario` cases 2 and 5 | 207, 265 ms | Under 125 ms |
 
+The program before these changes, dc16175, and the final code then ran alternately on the small cluster, three times each at four rates. The shared machine's load moved the capacity between 60,000 and 145,000,
+so only the share of the commits that were on time compares. Its lowest value was 62% before, and 89% after. Both came at 95,000 offered, just at the capacity of their run.
+
 A scripted bank that saturates its home no longer collapsed in one run with native clients: 17,000, 18,000 and 21,000 operations a second were on time at 22,000, 30,000 and 60,000 offered.
 Votes do not queue apart from requests, as I had guessed, because a node reads its peers' input in full in each iteration. So no second signal was built.
 
