@@ -49,7 +49,7 @@ That warm-up was too short: most phases started a credit limit, so their tails s
 | The segments to one process are split to fill one offloaded buffer, and joined on arrival. An urgent reply no longer flushes the backlog to all other clients | Within the noise |
 | A busy client's outcome waits up to 3 ms for another datagram to its node. It was [100 ms](commit-packets.md#outcomes-that-wait) in an earlier attempt | With the first change, 4.76 instead of 5.16 sends in one run on a shared machine; by the profile, 2% of a node |
 | A busy client sleeps and polls with one system call instead of two | Within the noise |
-| The generator keeps each thread on two cores, and has the servers' block cache and huge pages | On a shared machine with 16 threads on 4 cores, user time of 26, 25 and 26 us against 31, 32 and 29; at first 34, 34 and 31. **It is no gain of the product** |
+| The generator keeps each thread on two cores, and has the servers' block cache and huge pages | On a shared machine with 16 threads on 4 cores, user time of 26, 25 and 26 us against 31, 32 and 29; at first 34, 34 and 31. On eight nodes at 250,000 ops/s, 40, 40 and 52 us with the pairs of cores and 49, 46 and 47 without. **It is no gain of the product** |
 
 ## The home coordinates while its node is busy
 
@@ -61,9 +61,12 @@ That is the existing commit with one datagram each way. Thousands of ops/s, alte
 | The same, 240,000 offered | 217, 223, 238 | 228, 236, 234 |
 | Four nodes on a shared machine, a closed loop of 1,000 | 185, 194, 148 | 176, 158, 176 |
 | The same, of 500 | 160, 155, 160 | 153, 171, 168 |
+| Eight nodes after that repair, on a busy host, with the switch below: 250,000 offered | 245, 249, 216 | 219, 250, 246 |
+| The same, 300,000 offered | 239, 254, 274 | 275, 271, 240 |
+| The same, a closed loop of 2,000 | 226, 251, 269 | 185, 243, 277 |
 
 I took the first row for a higher capacity, and built `d432871e`: a node whose mean queue delay exceeds 1 ms says so in its credit, and the clients of a cluster of up to 17 nodes then
-leave their commits to the home. The closed loops show the same number of packets and no clear gain, so it is reverted. It would also need a new calibration of the simulator's overload scenarios,
+leave their commits to the home. The other rows show about the same number of packets and no clear gain, so it is reverted. It would also need a new calibration of the simulator's overload scenarios,
 whose capacity it raises.
 
 ## TLS
@@ -72,18 +75,23 @@ TLS does not lose the datagram path. It hid the requests from the [prefetcher](c
 
 | Option | Result |
 | --- | --- |
-| **Call `SSL_read` for a whole batch of datagrams, before the prefetcher** | Kept. Its own gain was not measured |
+| **Call `SSL_read` for a whole batch of datagrams, before the prefetcher** | Kept. Its own gain is unknown. With the changes above, 51,000 against 47,000 ops/s in one run of 100 clients on a shared machine |
 | A record layer of our own after the handshake, with OpenSSL's ciphers and the keys beside the connection (`59d5efac`) | Two nodes on a shared machine, a closed loop: 14.5 and 12.4 us of user time against 18.9 and 18.8, and 8.1 and 7.2 without TLS. Reverted: it is a security protocol written here, beside OpenSSL's |
 | Another library's AES-256-GCM | For 60, 500 and 4,000 bytes in a hot loop, OpenSSL takes 341, 486 and 1,184 ns, libgcrypt 161, 266 and 886, and Nettle 90, 304 and 2,066. Using one needs that record layer too |
 
 Even with that layer, libcrypto and its parameter lookups took 11% of a node's busy time, so the target of 10% is out of reach with OpenSSL 3.0.
 
-## Not built
+**The reference run with TLS did not start.** With 1,000 new clients, every variant had a goodput near 0 in the first 5 s. `dc16175` did the same with 1,000 new connections to one core,
+and a later build had not recovered after 15 s. Handshakes took 88% of that core: the test machine's OpenSSL configuration selects P-384, which 3.0 computes with generic code.
+Those handshakes need longer than their timeout of 5 s, so they are probably abandoned and repeated. That is not fixed. A node should finish the handshakes that it has started before it starts others.
+
+## Rejected
 
 | Idea | Why |
 | --- | --- |
 | One node forwards a trade's reads | It would save about 1.5 us, of which forwarding takes back an estimated half, and add two hops |
 | A client sends everything through one node, which relays the segments | An estimated 2 us better than the backlog at equal latency. But that node's pause would stop all of the client's calls |
+| At most 32 datagrams of input for each iteration | Tried: at 250,000 ops/s the goodput fell to 104,000-114,000 |
 | Reading from backups, so that a trade touches fewer nodes | 2.0 nodes instead of 2.6, or 0.7 us, and nothing in a large cluster |
 
 ## What stands in the way
