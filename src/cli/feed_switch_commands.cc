@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "cli/commands.h"
+#include "cli/progress_printer.h"
 #include "cluster/cluster_probe.h"
 #include "cluster/status_macros.h"
 #include "feed/feed_switch.h"

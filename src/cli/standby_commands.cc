@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <optional>
+#include <thread>
 
 #include "archive/feed_time.h"
 #include "backup/directory_storage.h"
@@ -17,6 +18,8 @@ namespace pairkv {
 namespace {
 
 constexpr Duration kFollowerLogInterval = std::chrono::seconds(1);
+// A running archiver extends its archive twice a second, unless a bucket of its source is down.
+constexpr Duration kArchiveIdleTimeout = std::chrono::seconds(5);
 
 struct StandbyFlags {
   ConnectionOptions connection;
@@ -95,8 +98,25 @@ absl::Status RunStandbyFollow(const StandbyFlags& flags) {
   return result;
 }
 
+// Waits until the archive has the transactions before `time_ms`, or has stopped growing.
+absl::Status WaitWhileArchiveGrows(BackupStorage& archive, int64_t time_ms) {
+  FeedTimestamp end = 0;
+  auto growth_time = std::chrono::steady_clock::now();
+  while (std::chrono::steady_clock::now() - growth_time < kArchiveIdleTimeout) {
+    PAIRKV_TRY_VALUE(extent, ReadArchiveExtent(archive));
+    if (static_cast<int64_t>(extent.end / 1000) > time_ms) return absl::OkStatus();
+    if (std::exchange(end, extent.end) != extent.end)
+      growth_time = std::chrono::steady_clock::now();
+    std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  }
+  fmt::print(stderr, "warning: the archive has stopped at {}; any later transaction is lost\n",
+             FormatFeedTime(end));
+  return absl::OkStatus();
+}
+
 absl::Status ApplyRestOfArchive(ClusterProbe& probe, const StandbyFlags& flags) {
   PAIRKV_TRY_VALUE(archive, OpenStorageForReading(flags.directory));
+  PAIRKV_TRY(WaitWhileArchiveGrows(*archive, probe.loop().GetUnixTimeMs()));
   std::optional<StandbyFollower> follower;
   return probe.Await<absl::Status>([&](auto done) {
     follower.emplace(probe.loop(), MakeStandbyClientOptions(probe, flags),

@@ -13,7 +13,8 @@
 namespace pairkv {
 
 // Microseconds of Unix time. The reader gives each event its own, in ascending order. It is the
-// commit time, unless that is below the previous timestamp or ahead of the reader's clock.
+// commit time, unless that is below the previous timestamp or ahead of the reader's clock or of
+// most nodes' clocks.
 using FeedTimestamp = uint64_t;
 
 // For each bucket, the SnapshotSummary::max_version of a backup's cut.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -58,6 +59,15 @@ class FeedReader::Implementation {
     uint64_t min_ms = UINT64_MAX;
     uint64_t max_ms = 0;
     uint64_t oldest_prepare_ms = UINT64_MAX;
+    std::map<BucketId, uint64_t> latest_ms;  // Of each node, by its first bucket.
+
+    uint64_t FindMedianMs() const {
+      std::vector<uint64_t> times_ms;
+      times_ms.reserve(latest_ms.size());
+      for (const auto& [bucket, time_ms] : latest_ms) times_ms.push_back(time_ms);
+      std::ranges::sort(times_ms);
+      return times_ms.empty() ? 0 : times_ms[(times_ms.size() - 1) / 2];
+    }
   };
 
   void Poll();
@@ -134,6 +144,7 @@ bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply)
   if (!reply.listing.buckets.empty()) {
     times_.min_ms = std::min(times_.min_ms, reply.unix_time_ms);
     times_.max_ms = std::max(times_.max_ms, reply.unix_time_ms);
+    times_.latest_ms[reply.listing.buckets[0]] = reply.unix_time_ms;
   }
   if (reply.oldest_prepare_time_ms != 0 && round == round_) {
     times_.oldest_prepare_ms = std::min(times_.oldest_prepare_ms, reply.oldest_prepare_time_ms);
@@ -191,8 +202,10 @@ void FeedReader::Implementation::FinishRound() {
 }
 
 void FeedReader::Implementation::DeliverEvents() {
-  // A clock that is ahead must not move all later timestamps.
-  const auto now_ms = static_cast<uint64_t>(runtime_.GetUnixTimeMs());
+  // A clock that is ahead must not move all later timestamps, even if a node and the reader share
+  // it.
+  const uint64_t now_ms = std::min(static_cast<uint64_t>(runtime_.GetUnixTimeMs()),
+                                   std::max(times_.FindMedianMs(), previous_times_.FindMedianMs()));
   const auto compute_complete_timestamp = [&] {
     const uint64_t time_ms =
         std::min({due_time_ms_, previous_times_.min_ms, merger_->GetTimeRange().first, now_ms});

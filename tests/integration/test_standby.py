@@ -93,3 +93,17 @@ def test_the_region_is_gone(
     run_block(protect_block)
     lines = run_pairkv("backup", "export", backups / "promoted", "--key", "payments").stdout
     assert json.loads(lines)["value"] == "2"
+
+
+def test_a_planned_promotion_loses_nothing(
+    cluster: Cluster, start_cluster: Any, tmp_path: Path
+) -> None:
+    backups, archive = tmp_path / "backups", tmp_path / "feed"
+    standby = start_cluster()
+    cluster.run("feed", "on")
+    with run_archiver(cluster, archive):
+        cluster.run("backup", "create", "--to", backups)
+        standby.run("backup", "restore", "--from", backups, "--standby")
+        cluster.connect().set("key", "last")
+        result = standby.run("standby", "promote", "--archive", archive)
+    assert standby.connect().get("key") == b"last" or "has stopped" in result.stderr

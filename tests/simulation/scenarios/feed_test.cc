@@ -145,6 +145,18 @@ TEST_F(FeedScenario, WrongClocksNeitherStallNorReorderIt) {
   EXPECT_LE(consumer_.watermark() / 1000, consumer_.process().GetUnixTimeMs());
 }
 
+TEST_F(FeedScenario, TheFastClockOfOneHostMovesNoLaterTimestamp) {
+  StartFeed();
+  for (const Duration step : {Duration(1h), Duration(-1h)}) {
+    scenario_.GetPrimary("key").process->StepWallClock(step);
+    consumer_.process().StepWallClock(step);
+    scenario_.Write("key", "value");
+    cluster_.RunFor(3s);
+  }
+  EXPECT_THAT(ReadValues(), ElementsAre("value", "value"));
+  EXPECT_LE(consumer_.watermark() / 1000, consumer_.process().GetUnixTimeMs());
+}
+
 class OldFormatFeedScenario : public FeedScenario {
  protected:
   OldFormatFeedScenario() : FeedScenario({.max_format_version = kMinWritableFormatVersion}) {}
