@@ -49,7 +49,11 @@ struct BlockPayload {
   std::string_view start_position;
   std::string_view end_position;
   std::string_view events;  // Each FeedEvent, concatenated.
-  PAIRKV_FIELDS(start_position, end_position)
+  // The highest `commit_time_ms` of any gap up to `start`, and up to `end`. The archiver sets that
+  // to the time at which it receives the gap, because the gap's timestamp is where the loss begins.
+  uint64_t previous_gap_end_ms = 0;
+  uint64_t gap_end_ms = 0;
+  PAIRKV_FIELDS(start_position, end_position, previous_gap_end_ms, gap_end_ms)
   PAIRKV_TRAILING_BYTES(events)
 };
 

@@ -125,13 +125,16 @@ absl::Status ArchiveReader::VisitBlock(const Location& location, FeedTimestamp u
   PAIRKV_TRY_VALUE(bytes, SegmentReader(storage_, location.segment).ReadPayload(location.block));
   BlockPayload payload;
   if (!bytes || !Decode(*bytes, payload)) return SkipRange(location.segment, header.end);
+  gap_end_ms_ = std::max(gap_end_ms_, payload.previous_gap_end_ms);
   FeedEvent event;
   for (Decoder decoder(payload.events); !decoder.empty();) {
     if (!decoder.Read(event) || event.kind > FeedEventKind::kGap || event.timestamp > header.end) {
       return SkipRange(location.segment, header.end);
     }
-    if (event.timestamp <= position_) continue;
     if (event.timestamp > until) break;
+    if (event.kind == FeedEventKind::kGap)
+      gap_end_ms_ = std::max(gap_end_ms_, event.commit_time_ms);
+    if (event.timestamp <= position_) continue;
     position_ = event.timestamp;
     PAIRKV_TRY(visit(event));
   }

@@ -36,6 +36,9 @@ class ArchiveReader {
 
   // All events up to this timestamp have been visited or skipped.
   FeedTimestamp position() const { return position_; }
+  // Transactions up to this Unix time may be missing because of a gap up to position(). It is known
+  // once a block has been read.
+  uint64_t gap_end_ms() const { return gap_end_ms_; }
 
   // Visits the events after position(), up to `until` or the end of the archive, and stops at the
   // first failure of `visit`. For a range that is damaged it fails with
@@ -62,6 +65,7 @@ class ArchiveReader {
   BackupStorage& storage_;
   ClusterId cluster_id_;
   FeedTimestamp position_;
+  uint64_t gap_end_ms_ = 0;
   FeedTimestamp next_segment_ = 0;  // These two locate the probable next block.
   uint64_t next_offset_ = 0;
   size_t polls_until_seek_ = 0;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "archive/archive_reader.h"
@@ -70,6 +71,7 @@ absl::StatusOr<bool> ArchiveWriter::RecoverPosition(FeedTimestamp segment, FeedT
       break;
     }
     end = block->header.end;
+    gap_end_ms_ = payload.gap_end_ms;
   }
   if (end >= synced_end && end <= max_end) return end > segment;
   return absl::DataLossError(
@@ -97,8 +99,13 @@ absl::Status ArchiveWriter::AppendBlock(const NewBlock& block) {
     block_count = 0;
     start_position = EncodeToString(PositionDelta::Compute({}, position_));
   }
-  const std::string positions = EncodeToString(BlockPayload{
-      start_position, EncodeToString(PositionDelta::Compute(position_, block.position))});
+  const uint64_t gap_end_ms = std::max(gap_end_ms_, block.gap_end_ms);
+  const std::string positions =
+      EncodeToString(BlockPayload{start_position,
+                                  EncodeToString(PositionDelta::Compute(position_, block.position)),
+                                  {},
+                                  gap_end_ms_,
+                                  gap_end_ms});
   if (absl::Status status =
           WriteAndSync({cluster_id_, block.start, end}, positions, block.events.view());
       !status.ok()) {
@@ -108,6 +115,7 @@ absl::Status ArchiveWriter::AppendBlock(const NewBlock& block) {
     return status;
   }
   position_ = block.position;
+  gap_end_ms_ = gap_end_ms;
   if (WriteAndSync({cluster_id_, end, end}, {}, {}).ok()) {
     block_count_ = block_count + 1;
   } else {

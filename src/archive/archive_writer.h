@@ -19,6 +19,7 @@ struct NewBlock {
   FeedTimestamp start = 0;  // The end of the archive, if that has a block.
   FeedPosition position;    // After `events`. Its watermark is above `start`.
   ByteBuffer events;        // As BlockPayload::events.
+  uint64_t gap_end_ms = 0;  // The highest `commit_time_ms` of a gap in `events`.
 };
 
 class ArchiveWriter {
@@ -54,6 +55,7 @@ class ArchiveWriter {
   SegmentLimits limits_;
   SegmentSizes segments_;
   FeedPosition position_;
+  uint64_t gap_end_ms_ = 0;  // As in BlockPayload.
   // Of the newest segment. 0 if that may have a torn tail, so that the next block starts a new one.
   size_t block_count_ = 0;
 };

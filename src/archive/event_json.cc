@@ -8,6 +8,7 @@
 #include "archive/event_mutations.h"
 #include "archive/feed_time.h"
 #include "backup/json_lines.h"
+#include "protocol/standby_marker.h"
 #include "store/token_horizon.h"
 #include "store/token_time.h"
 
@@ -15,9 +16,10 @@ namespace pairkv {
 namespace {
 
 bool IsNewToken(const Mutation& mutation) {
-  return IsTokenKey(mutation.key) && mutation.type != MutationType::kDelete &&
-         mutation.type != MutationType::kSetExpiry && mutation.key != kTokenTimeKey &&
-         mutation.key != kTokenHorizonKey && mutation.key != kRestoreStateKey;
+  return (mutation.type == MutationType::kPut || mutation.type == MutationType::kPutAtVersion) &&
+         IsTokenKey(mutation.key) && mutation.key != kRestoreStateKey &&
+         mutation.key != kTokenTimeKey && mutation.key != kTokenHorizonKey &&
+         mutation.key != kStandbyKey;
 }
 
 void AppendOperation(const Mutation& mutation, std::string& output) {

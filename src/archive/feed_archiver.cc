@@ -40,7 +40,10 @@ void FeedArchiver::OnBatch(FeedBatch batch) {
   }
   pending_end_ = batch.watermark;
   const uint64_t previous_gap_count = progress_.gap_count;
-  for (const FeedEvent& event : batch.events) {
+  for (FeedEvent& event : batch.events) {
+    if (event.kind == FeedEventKind::kGap) {
+      event.commit_time_ms = gap_end_ms_ = static_cast<uint64_t>(runtime_.GetUnixTimeMs());
+    }
     Encoder(pending_events_).Write(event);
     has_transaction_ |= event.kind != FeedEventKind::kGap;
     progress_.gap_count += event.kind == FeedEventKind::kGap && has_transaction_ ? 1 : 0;
@@ -66,6 +69,7 @@ void FeedArchiver::WriteBlockIfDue() {
       return write_timer_.Start(delay);
     }
     block_.start = std::exchange(pending_start_, pending_end_);
+    block_.gap_end_ms = gap_end_ms_;
     block_.position = reader_.GetPosition();
     std::swap(block_.events, pending_events_);
     pending_events_.Clear();

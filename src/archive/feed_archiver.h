@@ -58,6 +58,7 @@ class FeedArchiver final : private FeedReader::Handler {
   FeedTimestamp pending_start_;
   FeedTimestamp pending_end_;
   ByteBuffer pending_events_;
+  uint64_t gap_end_ms_ = 0;  // When the last gap was received.
   Time last_write_time_{};
   Time next_gap_log_time_{};
   // While this is true, only the executor uses the next three.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <optional>
 #include <regex>
 
@@ -63,7 +64,17 @@ std::optional<uint64_t> SumDurationParts(std::string text) {
 
 absl::StatusOr<absl::TimeZone> ParseTimeZone(const std::string& name) {
   if (!MatchText(name, "z|utc|gmt").empty()) return absl::UTCTimeZone();
-  if (absl::EqualsIgnoreCase(name, "local")) return absl::LocalTimeZone();
+  if (absl::EqualsIgnoreCase(name, "local")) {
+    // absl::LocalTimeZone returns UTC for a POSIX rule such as JST-9.
+    const char* variable = std::getenv("TZ");  // NOLINT(concurrency-mt-unsafe)
+    const std::string local_name = variable == nullptr ? "localtime" : variable;
+    if (absl::TimeZone zone;
+        absl::LoadTimeZone(local_name.substr(local_name.starts_with(':') ? 1 : 0), &zone)) {
+      return zone;
+    }
+    return absl::InvalidArgumentError(
+        R"(TZ or /etc/localtime names no known zone; replace "local" with an offset)");
+  }
   if (const std::smatch offset =
           MatchText(name, R"((?:utc|gmt)? ?([+-])(0?\d|1[0-4])(?::?([0-5]\d))?)");
       !offset.empty()) {

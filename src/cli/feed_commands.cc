@@ -34,8 +34,11 @@ struct FeedReadFlags {
 // Its methods fail with absl::StatusCode::kCancelled once the reader of stdout has gone.
 class FeedPrinter {
  public:
-  FeedPrinter(const FeedReadFlags& flags, ArchiveReader reader)
-      : flags_(flags), reader_(reader), is_at_start_(flags.after == 0 && !flags.since) {}
+  FeedPrinter(const FeedReadFlags& flags, ArchiveReader reader, FeedTimestamp since)
+      : flags_(flags),
+        reader_(reader),
+        since_(since),
+        is_at_start_(flags.after == 0 && !flags.since) {}
 
   FeedTimestamp position() const { return reader_.position(); }
 
@@ -64,6 +67,17 @@ class FeedPrinter {
     }
   }
 
+  // Reports an earlier gap that reaches `since`. `reader` is 1 before position().
+  absl::Status CheckEarlierGap(ArchiveReader reader) {
+    const FeedTimestamp start = position();
+    // PrintEvents reports a damaged or pruned range that continues after `start`.
+    reader.ReadEvents(start, [](const FeedEvent&) { return absl::OkStatus(); }).IgnoreError();
+    if (AddEvent({FeedEventKind::kGap, start, reader.gap_end_ms()}).ok()) return absl::OkStatus();
+    return absl::DataLossError(
+        fmt::format("the feed has a gap that may reach {}; start after that, or use --skip-gaps",
+                    FormatFeedTime((reader.gap_end_ms() + 1) * 1000)));
+  }
+
   static absl::Status WaitForNextPoll() {
     pollfd output{.fd = STDOUT_FILENO};
     return poll(&output, 1, kFollowIntervalMs) > 0 ? absl::CancelledError() : absl::OkStatus();
@@ -71,7 +85,10 @@ class FeedPrinter {
 
  private:
   absl::Status AddEvent(const FeedEvent& event) {
-    if (event.kind != FeedEventKind::kGap) {
+    const bool is_gap = event.kind == FeedEventKind::kGap;
+    if (event.timestamp < since_ && !(is_gap && event.commit_time_ms >= since_ / 1000))
+      return absl::OkStatus();
+    if (!is_gap) {
       is_at_start_ = false;
     } else if (is_at_start_) {
       return absl::OkStatus();
@@ -100,6 +117,7 @@ class FeedPrinter {
 
   const FeedReadFlags& flags_;
   ArchiveReader reader_;
+  FeedTimestamp since_;
   bool is_at_start_;  // The user has named no start, and no transaction has been read.
   std::string output_;
 };
@@ -129,8 +147,10 @@ absl::Status PrintFeed(const FeedReadFlags& flags) {
     if (flags.until) PAIRKV_TRY(WaitForArchive(*archive, until, printer).status());
     if (!flags.until) until = extent.end;
   }
-  const FeedTimestamp start = flags.since ? std::max<FeedTimestamp>(since, 1) - 1 : flags.after;
-  FeedPrinter printer(flags, ArchiveReader(*archive, extent.cluster_id, start));
+  const FeedTimestamp start =
+      flags.since ? std::min(std::max<FeedTimestamp>(since, 2) - 1, extent.end) : flags.after;
+  FeedPrinter printer(flags, ArchiveReader(*archive, extent.cluster_id, start), since);
+  if (flags.since) PAIRKV_TRY(printer.CheckEarlierGap({*archive, extent.cluster_id, start - 1}));
   while (true) {
     PAIRKV_TRY(printer.PrintEvents(until));
     if (!flags.follows || printer.position() >= until) return absl::OkStatus();

@@ -36,7 +36,7 @@ class Rollback {
 
   absl::Status PrintDryRun() {
     PAIRKV_TRY(ReadFeed(point_.timestamp));
-    PAIRKV_TRY(PlanWrites(nullptr));
+    PAIRKV_TRY(PlanWrites(nullptr, nullptr));
     return PrintSummary(transaction_counts_);
   }
 
@@ -57,12 +57,15 @@ class Rollback {
     PAIRKV_TRY(probe.Await<absl::Status>([&](auto done) { client->WaitForMap(std::move(done)); }));
     ImportWriter writer(probe.loop(), *client, std::chrono::seconds(flags_.timeout_s));
     for (size_t round = 0;; ++round) {
-      PAIRKV_TRY_VALUE(spool, ImportSpool::Create([](size_t /*key_count*/) {}, [] { return 0; }));
-      PAIRKV_TRY(PlanWrites(&spool));
-      if (spool.key_count() == 0) return PrintSummary(counts);
+      PAIRKV_TRY_VALUE(deletions, CreateSpool());
+      PAIRKV_TRY_VALUE(writes, CreateSpool());
+      PAIRKV_TRY(PlanWrites(&deletions, &writes));
+      if (deletions.key_count() + writes.key_count() == 0) return PrintSummary(counts);
+      // The deletions go first, because the writes may need their memory.
       absl::Status status = round < kMaxRollbackRoundCount
-                                ? WriteKeys(probe, writer, spool)
+                                ? WriteKeys(probe, writer, deletions)
                                 : absl::AbortedError("clients write the selected keys; stop them");
+      if (status.ok()) status = WriteKeys(probe, writer, writes);
       if (status.ok()) status = ReadFeed(ReadUnixTimeUs() + 1000);
       if (status.ok()) continue;
       return {status.code(),
@@ -89,7 +92,11 @@ class Rollback {
                          });
   }
 
-  absl::Status PlanWrites(ImportSpool* spool) {
+  static absl::StatusOr<ImportSpool> CreateSpool() {
+    return ImportSpool::Create([](size_t /*key_count*/) {}, [] { return 0; });
+  }
+
+  absl::Status PlanWrites(ImportSpool* deletions, ImportSpool* writes) {
     const auto add_write = [&](const ImportedKey& key, bool exists) {
       ++(key.is_absent ? deleted_count_ : exists ? replaced_count_ : recreated_count_);
       if (!flags_.connection.print_json) {
@@ -98,6 +105,7 @@ class Rollback {
                    : exists      ? "replace"
                                  : "recreate");
       }
+      ImportSpool* spool = key.is_absent ? deletions : writes;
       return spool != nullptr ? spool->AddKey(key) : absl::OkStatus();
     };
     PAIRKV_TRY(PlanRollback(point_.backup.value(), *point_.replay, point_.timestamp,

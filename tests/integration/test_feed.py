@@ -191,11 +191,16 @@ def test_gap_is_never_crossed_silently(cluster: Cluster, tmp_path: Path) -> None
         client.set("key", "before")
         wait_for_position(archive)
         cluster.run("feed", "off")
+        time_in_gap = time.time_ns() // 1000
         client.set("key", "omitted")
         cluster.run("feed", "on")
         client.set("key", "after")
         end = wait_for_position(archive)
-        for command in (["feed", "read", archive], ["backup", "export", backups, "--until", end]):
+        for command in (
+            ["feed", "read", archive],
+            ["feed", "read", archive, "--since", time_in_gap],
+            ["backup", "export", backups, "--until", end],
+        ):
             result = run_pairkv(*command, check=False)
             assert result.returncode == 1 and "has a gap" in result.stderr, result.stderr
             assert "after" not in result.stdout

@@ -191,7 +191,7 @@ TEST(EventJsonTest, PrintsTheWholeTransactionIfOneKeyIsSelected) {
       .commit_time_ms = 1'799'589'780'000,
       .parts = {{0, 5,
                  EncodeToString(Mutation{kPut, "a", "", "\"1\"\n", 9}, Mutation{kPut, "\xFFtorder"},
-                                Mutation{kDelete, "\xFFtold"},
+                                Mutation{kDelete, "\xFFtold"}, Mutation{kAppend, "\xFFtorder"},
                                 Mutation{kAppend, "\xFF\xFF", "", "\x80"})},
                 {1, 6,
                  EncodeToString(Mutation{kHashPut, "h", "f", "v"}, Mutation{kHashDelete, "h", "g"},

@@ -71,6 +71,14 @@ TEST(FeedTimeTest, RefusesAmbiguousAndWrongTimes) {
     EXPECT_THAT(ParseAndFormat(text), testing::HasSubstr(message));
 }
 
+TEST(FeedTimeTest, LocalZoneIsLoadedOrRefused) {
+  setenv("TZ", "JST-9", 1);
+  EXPECT_THAT(ParseAndFormat("14:03 local"), testing::HasSubstr("no known zone"));
+  setenv("TZ", "Asia/Tokyo", 1);
+  EXPECT_EQ(ParseAndFormat("2027-01-10 23:03 local"), "2027-01-10T14:03:00.000000Z");
+  unsetenv("TZ");
+}
+
 TEST(FeedTimeTest, ParsesDurations) {
   EXPECT_EQ(ParseFeedDuration("7d").value(), 604'800'000'000);
   EXPECT_EQ(ParseFeedDuration("1h30m").value(), ParseFeedDuration("90 Minutes").value());
