@@ -55,6 +55,14 @@ feed, and compares again: it succeeds only if one point of the serial order has 
 `read --key` scans its whole time range at 1.5 GB/s, so a day at the peak rate would take two hours. A Bloom filter of
 the keys in each segment would help for idle players only.
 
+## What an independent test found
+- A gap's position is where the loss begins, so a later `--since` hid it. Blocks now carry the time at which the
+  last gap arrived.
+- With a slow clock on the backup's host, the chosen backup had transactions from after `--until`. The feed after that
+  position is now searched for one that the backup has.
+- A rollback could not start if the writes to undo had filled the memory. It now deletes first.
+- `local` became UTC with a POSIX `TZ`, and the tokens of a merged pipeline were listed twice.
+
 ## Catching up
 The worst gap was in the reader. After a bulk load of 1M accounts it advanced by 1 ms in each 30 ms round, took
 700 MB, and ran into gaps for good. Each bucket got a share of the reply in proportion to its backlog. That cut

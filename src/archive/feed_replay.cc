@@ -53,7 +53,31 @@ class ChangedKeys {
   KeyTable table_;
 };
 
+std::vector<uint64_t> ListCutVersions(const BackupManifest& manifest) {
+  std::vector<uint64_t> cut;
+  cut.reserve(manifest.entries.size());
+  for (const BucketEntry& entry : manifest.entries) cut.push_back(entry.max_version);
+  return cut;
+}
+
 }  // namespace
+
+bool HasTransactionAfter(BackupStorage& archive, const BackupManifest& manifest,
+                         FeedTimestamp until) {
+  constexpr uint64_t kMaxSearchUs = 3'600'000'000;
+  // Around the cut, the feed interleaves transactions that the backup has and lacks.
+  constexpr uint64_t kInterleavingUs = 1'000'000;
+  const std::vector<uint64_t> cut = ListCutVersions(manifest);
+  FeedTimestamp search_end = until + kMaxSearchUs;
+  ArchiveReader reader(archive, manifest.cluster_id, until);
+  return absl::IsAlreadyExists(reader.ReadEvents(search_end, [&](const FeedEvent& event) {
+    if (event.timestamp > search_end) return absl::CancelledError();
+    if (event.kind != FeedEventKind::kClientWrite) return absl::OkStatus();
+    if (event.IsInCut(cut)) return absl::AlreadyExistsError("");
+    search_end = std::min(search_end, event.timestamp + kInterleavingUs);
+    return absl::OkStatus();
+  }));
+}
 
 bool IsBackupBefore(const BackupManifest& manifest, FeedTimestamp until) {
   return std::cmp_less(manifest.unix_time_ms, until / 1000);
@@ -88,8 +112,7 @@ absl::StatusOr<std::unique_ptr<FeedReplay>> FeedReplay::Create(BackupStorage& ar
         fmt::format("{} has the feed of cluster {:016x}, but backup {} is of cluster {:016x}",
                     archive.GetPath(), extent.cluster_id, manifest.number, manifest.cluster_id));
   }
-  std::vector<uint64_t> cut;
-  for (const BucketEntry& entry : manifest.entries) cut.push_back(entry.max_version);
+  std::vector<uint64_t> cut = ListCutVersions(manifest);
   if (std::ranges::max(cut) == 0 || !manifest.unproven_buckets.empty()) {
     return absl::FailedPreconditionError(fmt::format(
         "backup {} has no position in the feed, because {}", manifest.number,

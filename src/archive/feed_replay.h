@@ -18,6 +18,11 @@ bool IsBackupBefore(const BackupManifest& manifest, FeedTimestamp until);
 // Returns the newest backup of `storage` that was taken up to `until`.
 absl::StatusOr<BackupNumber> FindBackupBefore(BackupStorage& storage, FeedTimestamp until);
 
+// Whether the backup with `manifest`, from a BackupReader, has a transaction after `until`. Wrong
+// clocks can hide that from IsBackupBefore. It searches an hour of the feed at most.
+bool HasTransactionAfter(BackupStorage& archive, const BackupManifest& manifest,
+                         FeedTimestamp until);
+
 class FeedReplay {
  public:
   // Receives each event that the backup lacks, and whether it writes keys in and outside of the

@@ -150,12 +150,19 @@ absl::StatusOr<PointInTime> OpenPointInTime(const PointInTimeFlags& flags, KeySe
   point.timestamp = timestamp;
   PAIRKV_TRY_VALUE(number, flags.backup.number ? absl::StatusOr<BackupNumber>(*flags.backup.number)
                                                : FindBackupBefore(*point.backups, timestamp));
-  PAIRKV_TRY_VALUE(reader, BackupReader::Open(*point.backups, number));
-  const BackupManifest& manifest = point.backup.emplace(std::move(reader)).manifest();
-  if (!IsBackupBefore(manifest, timestamp)) {
-    return absl::OutOfRangeError(fmt::format("{} was taken after {}; omit --backup",
-                                             DescribeBackup(manifest), FormatFeedTime(timestamp)));
+  for (;; --number) {
+    PAIRKV_TRY_VALUE(reader, BackupReader::Open(*point.backups, number));
+    const BackupManifest& candidate = point.backup.emplace(std::move(reader)).manifest();
+    if (IsBackupBefore(candidate, timestamp) &&
+        !HasTransactionAfter(*point.archive, candidate, timestamp))
+      break;
+    if (flags.backup.number || number == 1) {
+      return absl::OutOfRangeError(fmt::format("{} was taken after {}; use an earlier backup",
+                                               DescribeBackup(candidate),
+                                               FormatFeedTime(timestamp)));
+    }
   }
+  const BackupManifest& manifest = point.backup.value().manifest();
   PAIRKV_TRY_VALUE(replay, FeedReplay::Create(*point.archive, manifest, std::move(selection)));
   point.replay = std::move(replay);
   PAIRKV_TRY(ReadFeedUntil(*point.replay, timestamp, printer, [](const FeedEvent&, bool, bool) {}));

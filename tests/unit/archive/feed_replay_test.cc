@@ -122,6 +122,17 @@ TEST_F(FeedReplayTest, EveryTimeHasItsState) {
   }
 }
 
+TEST_F(FeedReplayTest, LaterTransactionInABackupIsFound) {
+  AddEvents(40);
+  CreateBackup();
+  const FeedTimestamp cut_time = position_.watermark;
+  AddEvents(10);
+  const BackupReader backup = BackupReader::Open(backups_, 1).value();
+  for (const auto& [timestamp, state] : states_) {
+    EXPECT_EQ(HasTransactionAfter(archive_, backup.manifest(), timestamp), timestamp < cut_time);
+  }
+}
+
 TEST_F(FeedReplayTest, GapIsRefusedUnlessTheBackupFollowsIt) {
   AddEvents(10);
   CreateBackup();
