@@ -89,3 +89,6 @@ After scripts and segmentation offload had shifted every seed, none of the first
 reveals a copy on half of the simulated nodes, and the stored log position reveals most copies that are older than a second, so the planted bug was
 nearly always masked. The fault now clears the synced end in three restores of four, as a reboot does, and as often takes a copy younger than 200 ms.
 4 of 3,000 seeds then catch the bug. The seed count and the checks are unchanged.
+
+The feed's check shifted the seeds again, and again none of 3,000 caught it. `CopiedFilesScenario` now restores both members' files in a fixed
+order of events, and must return the old value with the bug. The random seeds keep the fault, but are no longer required to catch this bug.

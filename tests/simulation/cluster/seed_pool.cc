@@ -119,7 +119,6 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"reuse_changed_votes", PlantedBug::kReuseChangedVotes},
       {"unconfirmed_uncommitted_read", PlantedBug::kUnconfirmedUncommittedRead},
       {"unconfirmed_failure", PlantedBug::kUnconfirmedFailure},
-      {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
       {"settle_prepared_writes", PlantedBug::kSettlePreparedWrites},
       {"unconfirmed_lazy_commit", PlantedBug::kUnconfirmedLazyCommit},
       {"suffix_starts_at_own_position", PlantedBug::kSuffixStartsAtOwnPosition},
