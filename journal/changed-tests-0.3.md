@@ -124,3 +124,26 @@ After this review `OpenLoopScenario` got the durations of 0.2.1 again. Goodput a
 takes 207 and 265 ms. That one bound is an expected failure there, with a ceiling of 300 ms, so those cases are still looser than in 0.2.1.
 Another model read that change, and the one to the [fault that restores copies](old-disks.md#the-random-seeds-lost-sight-of-copied-files). The fault is stricter for its planted bug, and
 has every earlier case, but an old copy without a reboot is now 6% of its runs instead of 90%. A shift of the seeds can still lose that bug, with a chance of about 2%.
+
+## Fourth review
+
+A review of the changes from dc161759 to 5aa82915. The verdicts are model-labelled. The model wrote none of the changes, and built and ran nothing.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `NodeThatNoClientReachesGivesUpItsPrimaries`, `ClusterLeavesANodeThatNoClientReaches` | They refuse relays, with unchanged assertions | Looser for the default: the variant with relays has no writes and no later kill, and checks one key's primary |
+| `OneClientWithABadNetworkMovesNoBucket`, `OneClientWithABrokenPathMovesNoBucket` | They refuse relays | As strict: `RelayScenario` asserts an unchanged epoch with the default |
+| The scenarios of `one_round_test.cc` | They refuse relays, which would bypass the held frames | As strict for each rule. Only the seeds lose a one-round reply while relays are on |
+| `test_gateway_threads.py` | It asserts one thread with one connection instead of seven | Looser: one connection is never split. The earlier form depended on preemptions |
+| `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` | Ported, with the earlier load, durations and shares | Looser than in 0.2.1: a trade takes about 4 times as long as a read, not 9. Its author reports 74% on time with disks of 16 ms instead of 12 |
+| Simulated datagrams | All that are pending share one buffer, also on hosts without offload | Slightly looser: ASan misses a read past a datagram's end. `DatagramRunTest` has separate buffers |
+| Random seeds | One more fault, the feed in a fifth of the seeds, five more planted bugs and four more required counters. Every seed's run changes | As strict: counts, checks and the share with the backup check are unchanged. No counter requires a relay |
+| `OpenLoopScenario`, `ClosedLoopScenario`, `OnlyClientThatCannotReachAPrimaryIsServed` | Three expected failures are assertions, and the closed loop has a latency bound | Stricter |
+| `test_interrupted_restart.py`, `test_containers.py` | The controller's state replaces the marker file and the `postStart` hook | As strict |
+| `OverdueOrExpiredBacklogIsSentAtOnce`, `log_fixture.h` | `ExpireBacklog` is deleted, and its replacement has a test. A superseded record must be dropped instead of skipped | Changed with the design |
+| `test_command_limits.py` | Repetitions of failed cases were added and removed | Unchanged |
+| The other existing tests | Added cases, changed interfaces, messages and format numbers | As strict |
+| `test_a_planned_promotion_loses_nothing`, new | It accepts a lost write if the command warns | Weak: a premature warning passes |
+| `test_diagnosis.py`, new | Healthy disks must average under 25 ms a sync | It depends on the disk's speed. Comparing the nodes would not |
+
+No new test lacks an assertion. Reading found no race in `test_feed.py`, `test_standby.py` or `test_shards.py`.
