@@ -88,3 +88,4 @@ over 20% in allocations. Next: encode on the writer's thread, and keep a round's
 kill,pause,partition,empty-disk`, before the changes above: the archiver was killed 10 times, the first backup and
 the feed equalled the cluster, and coins and items were conserved at 100 random points. The archive's end was at most
 1.6 s old.
+After all changes, 10,000 accounts at 8,000 ops/s gave the same results, with at most 1.8 s.
