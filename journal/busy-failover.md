@@ -2,8 +2,8 @@
 
 ## Problem
 
-With faults, 32-51% of the [reference run's](reference-run.md#with-faults) trades were late at 200,000 ops/s, against a goal of 0.01%. **That goal is still missed**, and no quiet run
-shows by how much. Unless stated, the figures are from single runs on a shared machine: five pinned nodes, 8,192 buckets, 1.5M accounts, 600 clients on 20 threads, logs in memory,
+With faults, 32-51% of the [reference run's](reference-run.md#with-faults) trades were late at 200,000 ops/s, against a goal of 0.01%. **That goal is still missed**: it is now 8-14%, and
+1.1-1.5% at 150,000. Unless stated, the figures are from single runs on a shared machine: five pinned nodes, 8,192 buckets, 1.5M accounts, 600 clients on 20 threads, logs in memory,
 and a fault every 10 s that lasts 5 s. `perf` took stacks at 2 kHz around each fault, and I drew each core's samples on one time axis.
 
 ## The least that is possible
@@ -36,7 +36,7 @@ Only the first change has a gain of its own that was measured. The others have t
 | Each installed image caused a swap, and a map change in every node | A control core at 100% throughout a repair | One swap in 50 ms |
 | Suffixes were counted every 10 ms, over all buckets | 1.9% of the samples | Only when a limit may be near |
 | A returned node was not refilled when the next one failed | 7,706 copies on that one, against a mean of 6,554 | Bursts double while they are installed promptly. A base's suffix may be half of the image. Returns of 3,277 buckets then took about 1 s |
-| After a partition, clients' old channels were still in their backoff | Reads of up to 160 ms for 0.5 s, mostly at the returned node | A silent channel to a node that is down or returns is dropped. This probably explains the [stall of 0.7 s](failover-bytes.md#a-return-after-a-partition) too; only the simulator confirms the fix |
+| After a partition, clients' old channels were still in their backoff | Reads of up to 160 ms for 0.5 s, mostly at the returned node | A silent channel to a node that is down or returns is dropped. Only the simulator confirms the fix, and returns still stall at times; see below |
 
 ## Results
 
@@ -55,6 +55,18 @@ The reference run of 4d5ec88's changes, with four faults in 60 s, three times. *
 | --- | --- | --- |
 | 150,000 | 21%, 61%, 0.98% | 4,206, 6,400, 3,005, 4,001; 70% of them in the takeover |
 | 200,000 | 98%, 25%, 30% | 247,988, 155,865, 42,352, 67,959 |
+
+The same program again, for 56 s, on a host that stole 9% in the first run and nothing in the others. Every audit was exact. No older program ran beside it, and it also has
+other changes to the data path and the admission. 100,000 ops/s was not run.
+
+| Offered ops/s | Late trades | Kill | Pause | Partition | Empty disk |
+| --- | --- | --- | --- | --- | --- |
+| 150,000 | 1.10%, 1.23%, 1.55% | 488, 519, 15,821 | 9,495, 605, 2,429 | 3,439, 15,408, 461 | 4,913, 4,142, 2,827 |
+| Of those, in the first 0.3 s | | 481, 503, 163 | 6,711, 605, 2,429 | 2,998, 840, 460 | 4,227, 3,802, 908 |
+| 200,000 | 12.2%, 7.9%, 14.1% | 56,985, 1,242, 7,419 | 66,432, 34,382, 103,774 | 73,383, 9,884, 112,091 | 59,321, 129,528, 89,659 |
+
+At 200,000 the survivors mostly stayed overloaded for seconds. At 150,000 the best takeover made 163 trades late, where the goal allows 45. **Two of the nine returns stalled the cluster for 0.7-0.9 s**, with 14,000 late trades each.
+They were not traced. The larger bursts may flood the shared disk, but one run also had 4,480 late trades before any fault.
 
 Five nodes with 3.2 GB each on one disk, at 5,000 ops/s: after a kill all four survivors sent and received at once, and finished together after 9.3 s. That is 350 MB/s. Their cores were the limit,
 not the network or the disk: 22% user, 38% kernel, 22% stolen and 18% idle or waiting for the disk.
