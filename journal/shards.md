@@ -17,7 +17,8 @@ the operator had to divide the memory and choose 48 ports.
   from parsed flags would have had to know every flag, the environment and the file.
 - **One socket pair for each shard** carries the HTTP requests, and its end is the stop signal. Forwarding SIGTERM was the first
   idea. But systemd and a terminal signal the whole group, and a second signal makes a node skip its graceful stop. The socket's end also covers a
-  killed supervisor, so no shard outlives it.
+  killed supervisor, so no shard outlives it. That was not enough: a test found that a shard's own signal, if it came 1 ms after the supervisor's, still counted as the second
+  and dropped the replies of 51 applied writes. A shard now ignores both signals once it stops.
 - **Metrics are merged as text, on demand.** Scraping loopback ports would need the certificate to name them. A periodic push would cost each shard's loop
   time without a reader.
 - **Pinning only if the command has exactly as many cores as shards.** With more, two commands on one machine would choose the same cores.

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <cerrno>
+#include <csignal>
 #include <future>
 
 namespace pairkv {
@@ -76,6 +77,10 @@ void ShardChannel::ServeRequests() {
                      {request->request_id, response.status_code, std::move(response.body)},
                      /*may_block=*/true);
   }
+  // A service manager signals every process of the command. After the supervisor's request, that
+  // signal would count as a second one, which skips the replies that are due.
+  std::signal(SIGTERM, SIG_IGN);
+  std::signal(SIGINT, SIG_IGN);
   loop_.Post([http = http_, &loop = loop_] {
     if (*http != nullptr) loop.Stop();
   });

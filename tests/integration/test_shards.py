@@ -17,6 +17,7 @@ from harness import (
     run_pairkv,
     wait_until,
 )
+from resp_support import RespConnection
 
 FIRST_ID = 10
 
@@ -79,7 +80,17 @@ def test_shards_serve_restart_and_stop_together(start_cluster, exit_stack, tmp_p
     cluster.wait_until_balanced()
     assert redis.Redis(LOOPBACK, base_port + 4).mget(list(values)) == list(values.values())
 
-    supervisor.terminate()
+    with RespConnection(base_port + 1) as connection:
+        observer = cluster.connect()
+        observer.mset({"large": "x" * 2**20, "late": 0})
+        connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**17)
+        connection.socket.sendall(b"GET large\r\n" * 14 + b"INCR late\r\n")
+        wait_until(lambda: observer.get("late") == b"1")
+        supervisor.terminate()
+        # A service manager also signals each shard, which must still deliver its replies.
+        wait_until(lambda: not is_port_open(base_port + 1))
+        os.kill(first_pid, signal.SIGTERM)
+        assert [connection.read_reply() for _ in range(15)][-1] == 1
     assert supervisor.wait(60) == 0
     assert not is_port_open(base_port + 3)
 
