@@ -16,24 +16,25 @@ The README and docs/known-issues.md have the effect of each row.
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
 | | **Refusals and delays** | | | |
-| regression | The load is 10-20% above the capacity: 175,000-220,000 of 300,000 ops/s are on time, against a peak of 250,000 or more | **open**; the first controller kept 215,000-234,000 | None | [reference-run](reference-run.md#just-above-the-capacity) |
-| new | In a long overload, single admitted calls take 207-265 ms, against a bound of 125 | **open**, not traced | `OpenLoopScenario`, cases 2 and 5 | [changed-tests](changed-tests-0.3.md#third-review) |
-| new | An overload has just begun; a cold start; all connections are reset; votes queue at a saturated hot home, as at 20,000 scripted trades per second on one key | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
-| new | A gateway's cores are saturated by connections in the default ordering, which it may not refuse; or ten such multiplexed connections carry over 28,000 ops/s | **open** | None | [gateway-overload](gateway-overload.md) |
-| new | A fault hits busy nodes (0.23-0.27% late on five nodes at 65,000-70,000 ops/s, and [32-51%](reference-run.md#with-faults) on eight at 200,000); a pause with fewer than three awaiting partners is found 40-100 ms late; returning buckets stall up to 0.7 s after a partition | **open**; two fixes are reverted | None | [failover-bytes](failover-bytes.md) |
-| new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown. With etcd's leader, a zone's loss stalls 0.9 s on 200 nodes | **open** | None | [time-breakdown](time-breakdown.md) |
+| new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
+| regression | Closed loops that switch clients, and probably those through gateways, saturate the nodes: tails of 1.7-2.1 s | **open** | None | [newest-first](newest-first.md) |
+| new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
+| new | Scripts on one hot key commit 95-324 times instead of 470, with timeouts, when the clients' poll timing shifts | **open**; the scenario's one seed misses it | None | [busy-failover](busy-failover.md) |
+| new | A gateway's cores are saturated by connections in the default ordering: at 3x the goodput is 75% with 40 connections, and about 0 with ten or through exhausted pools | partly fixed | None | [gateway-overload](gateway-overload.md) |
+| new | A fault hits eight busy nodes: 1.1-1.6% late at 150,000 ops/s, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
+| new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
+| new | A rolling restart of six nodes takes 23-27 s, and made 68 trades late in one of three runs; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
-| new | The end of the first compaction slows commits by 70% for 30 s; a restart takes 6-13 s for each GB | **open** | None | [sync-path](sync-path.md) |
+| new | A restart takes 3-5 s for each GB | partly fixed | None | [restart](restart.md) |
+| new | The newest segment of an archive is damaged: the archiver stops until it gets a new directory | **open** | None | [feed-archive](feed-archive.md) |
+| new | A standby catches up at only 100,000 source ops/s, and once stood still for 4 s after a restart of its follower | **open**, not traced | None | [standby](standby.md) |
 | new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 32nd of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
-| R3 | After an interrupted `cluster restart`, its node is drained without that host's `--dir` | **partly fixed, fix left to try** | None | [unsafe-deployment-defaults](bugs/bug-unsafe-deployment-defaults.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
 | X20, 3.12, G26 | After a power loss, a node stays down or has lost its disk | by design: one command ends the wait | None | [operator-confirmation](operator-confirmation.md) |
 | regression | A cut-off process outlives a restart of all others, and is replaced only then | partly fixed; the rest equals a copied cluster | `test_gateway_leaves_a_process_that_was_replaced_after_a_cluster_restart` | [stale-process-blocks-clients](bugs/bug-stale-process-blocks-clients.md) |
-| new | A group of nodes reaches the controller, but no other node | partly fixed; a relay is not built | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
+| new | A group of nodes reaches the controller, but no other node | partly fixed; only clients have a relay | `PairThatReachesNoOtherNodeCommitsTrades` | [pair-of-demoted-nodes](bugs/bug-pair-of-demoted-nodes.md) |
 | 3.6 | A node's data path is slow, but its heartbeats are prompt | attempted: it excluded healthy nodes | `NodeWithSlowAcknowledgementsAndPromptHeartbeatsIsReplaced` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
-| 3.17 | Only one client cannot reach a primary | attempted: one bad client moved every primary | `OnlyClientThatCannotReachAPrimaryIsServed` | [3-6-and-3-17-undetected-faults](bugs/bug-3-6-and-3-17-undetected-faults.md) |
-| new | One node has much less memory than the others | attempted and undone: the moves used the failover reserve | None | [zones](zones.md) |
 | new (O10) | Very many writers outrun the planned move of a large bucket, or its target stalls | partly fixed | `test_no_request_waits_for_an_image_in_a_drain_under_full_load` | [move-outrun-by-writes](bugs/bug-move-outrun-by-writes.md) |
 | C9, 3.14 | A write returns tens of megabytes on a busy machine | partly fixed | `test_write_with_the_largest_reply_has_a_known_outcome` | [write-with-the-largest-reply](bugs/bug-write-with-the-largest-reply.md) |
 | U8, 3.9 | About 40 or more versioned RESP trades per second on one key, or many `Update`s of two hot keys | partly fixed. The RESP part has no test, which would assert speed | `UpdatesOfTwoHotKeysNeedFewAttempts` | [u8-resp-hot-keys](bugs/bug-u8-resp-hot-keys.md), [u8-native-hot-keys](bugs/bug-u8-native-hot-keys.md) |
@@ -58,6 +59,8 @@ etcd member that is started by hand, is [outside the failure model](../docs/guar
 Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
 3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
+- [The chart's start hook cancelled a later drain; R3](bugs/bug-start-hook-cancels-drain.md)
+- [3.17: one client could not reach a primary; a small node limited the cluster](zones.md)
 - [2.5: misleading results of failed checks](bugs/bug-2-5-failed-check-results.md)
 - [2.6: a copied node at the original's address answered for the original](bugs/bug-2-6-copied-node-address.md)
 - [3.3: the failure timeout grew with the cluster](bugs/bug-3-3-timeout-in-large-clusters.md)
@@ -247,10 +250,13 @@ None of these has an expected-failure test.
   controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
 - Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
-  [one overload workload of 0.2.1](changed-tests-0.3.md#third-review) has no port. That breaks the rule for fault tests.
-- `test_command_limits.py` failed twice with three workers on two to four cores, once with `-UNKNOWN` for the command of 16 MiB. That is not traced.
-- `ClosedLoopScenario.IsNeverRefused/3` and `/5`, and `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves`, have so little margin that two useful changes are reverted
-  (ed5647d and 83e8d8a). `test_gateway_threads.py` needs a gateway that it can saturate.
+  the port of [one overload workload of 0.2.1](changed-tests-0.3.md#third-review) holds only if a trade takes four times as long as a read, not nine. That breaks the rule for fault tests.
+- On starved cores only: `test_command_limits.py` fails when a node's loop waits 0.3 s for a core and is failed over; `test_a_pipeline_beyond_the_buffers_gets_all_its_replies`
+  got `-TRYAGAIN` once, and `test_stalled_native_clients_stay_within_the_memory_limit` once exceeded its peak. The last two are not traced.
+- The fix for the slowdown after the first compaction was not measured on real processes. `BurstScenario` had one failover under other controller gains.
+- Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
+- The simulator's pending datagrams share one buffer, so ASan cannot see a read past the end of one.
+- `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
 - A gateway's pool throughput was 8,000 ops/s against 0.2.1's 20,000 on a starved host, and equal on another ([gateway-cpu](gateway-cpu.md)). Later runs gave 25,000-34,000, without 0.2.1 beside them.
 - One unexplained disk stall of 188 ms. The other stalls of 50-200 ms [coincided with the host's steal time](sync-path.md).
