@@ -127,7 +127,7 @@ has every earlier case, but an old copy without a reboot is now 6% of its runs i
 
 ## Fourth review
 
-A review of the changes from dc161759 to 5aa82915. The verdicts are model-labelled. The model wrote none of the changes, and built and ran nothing.
+A review of the changes from dc161759 to 0c81c0b4. The verdicts are model-labelled. The model wrote none of the changes, and built and ran nothing.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
@@ -137,7 +137,8 @@ A review of the changes from dc161759 to 5aa82915. The verdicts are model-labell
 | `test_gateway_threads.py` | It asserts one thread with one connection instead of seven | Looser: one connection is never split. The earlier form depended on preemptions |
 | `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` | Ported, with the earlier load, durations and shares | Looser than in 0.2.1: a trade takes about 4 times as long as a read, not 9. Its author reports 74% on time with disks of 16 ms instead of 12 |
 | Simulated datagrams | All that are pending share one buffer, also on hosts without offload | Slightly looser: ASan misses a read past a datagram's end. `DatagramRunTest` has separate buffers |
-| Random seeds | One more fault, the feed in a fifth of the seeds, five more planted bugs and four more required counters. Every seed's run changes | As strict: counts, checks and the share with the backup check are unchanged. No counter requires a relay |
+| Random seeds | One more fault, the feed in a fifth of the seeds, five more planted bugs and four more required counters. Every seed's run changes | Apart from the next row as strict: counts, checks and the share with the backup check are unchanged. No counter requires a relay |
+| The planted bug `trust_copied_files` | None of 3,000 seeds caught it, so it [moved](old-disks.md#the-random-seeds-lost-sight-of-copied-files) to `CopiedFilesScenario` | As strict for that rule, but looser for the seeds: no test shows that they detect an old copy |
 | `OpenLoopScenario`, `ClosedLoopScenario`, `OnlyClientThatCannotReachAPrimaryIsServed` | Three expected failures are assertions, and the closed loop has a latency bound | Stricter |
 | `test_interrupted_restart.py`, `test_containers.py` | The controller's state replaces the marker file and the `postStart` hook | As strict |
 | `OverdueOrExpiredBacklogIsSentAtOnce`, `log_fixture.h` | `ExpireBacklog` is deleted, and its replacement has a test. A superseded record must be dropped instead of skipped | Changed with the design |
