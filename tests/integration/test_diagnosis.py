@@ -117,15 +117,17 @@ def test_the_runbook_names_a_hot_key_and_then_a_slow_disk(
             trades = list_slow_trades(operator, SLOW_SYNC_SECONDS)
             return len({key for key, details in trades if "lock_wait_us=0 retries=0" in details})
 
-        def list_slow_disks() -> list[int]:
+        def is_slow_disk_identified() -> bool:
             totals = zip(start_totals, read_sync_totals(cluster), strict=True)
-            return [
-                node
-                for node, (start, end) in enumerate(totals)
-                if end[1] - start[1] > SLOW_SYNC_SECONDS / 2 * (end[0] - start[0])
-            ]
+            deltas = [(end[0] - start[0], end[1] - start[1]) for start, end in totals]
+            if not all(count for count, _ in deltas):
+                return False
+            mean_seconds = [seconds / count for count, seconds in deltas]
+            slow_mean_seconds = mean_seconds.pop(SLOW_NODE)
+            # The nodes share one disk, whose own latency adds to every mean.
+            return slow_mean_seconds > max(SLOW_SYNC_SECONDS / 2, *mean_seconds)
 
         with run_trades(port, lambda: f"player:{next(key_numbers)}"):
             wait_until(lambda: count_uncontended_slow_keys() >= 5)
             wait_until(lambda: not list_keys("contended_keys"))
-            wait_until(lambda: list_slow_disks() == [SLOW_NODE])
+            wait_until(is_slow_disk_identified)

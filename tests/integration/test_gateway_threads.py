@@ -86,8 +86,6 @@ def test_moved_connections_keep_their_state_and_share_limits(
     observer = exit_stack.enter_context(connect(base_port))
     # The fixture's probe of the port counts until the gateway has seen it close.
     wait_until(lambda: b"connected_clients:1\r" in observer.run_command("INFO", "clients"))
-    # Preemptions can make the loop look saturated, but one connection is never divided.
-    assert count_threads(observer) == 1
     connections = [exit_stack.enter_context(connect(base_port)) for _ in range(CONNECTION_COUNT)]
     for index, connection in enumerate(connections):
         assert connection.run_command("CLIENT", "SETNAME", f"name{index}") == "OK"

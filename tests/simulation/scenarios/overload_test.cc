@@ -5,6 +5,7 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
+#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -219,18 +220,37 @@ TEST_P(GoodputScenario, StaysAtTheCapacityJustAboveIt) {
 INSTANTIATE_TEST_SUITE_P(Loads, GoodputScenario, testing::Values(1.0, 1.05, 1.15));
 
 // A read needs no sync, and a commit up to two.
-TEST_F(OverloadScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
-  ConnectClients(1);
-  for (SimProgram* node : cluster_.nodes()) {
-    node->storage->options().min_latency = 12ms;
-    node->storage->options().max_latency = 12ms;
+class SlowCommitScenario : public OverloadScenario {
+ protected:
+  const Totals& RunOverload(Duration disk_latency) {
+    ConnectClients(1);
+    for (SimProgram* node : cluster_.nodes()) {
+      node->storage->options().min_latency = disk_latency;
+      node->storage->options().max_latency = disk_latency;
+    }
+    RunLoad(3s, 3.6);
+    const Totals& totals = RunLoad(3s, 3.6);
+    Drain();
+    return totals;
   }
-  RunLoad(3s, 3.6);
-  const Totals& totals = RunLoad(3s, 3.6);
-  Drain();
+};
+
+TEST_F(SlowCommitScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
+  const Totals& totals = RunOverload(/*disk_latency=*/12ms);
   EXPECT_GT(totals.GetReadShare(), 0.9);
   EXPECT_GT(totals.GetTradeShare(), 0.9);
   EXPECT_LT(totals.late_count, (totals.read_count + totals.trade_count) / 100);
+}
+
+TEST_F(SlowCommitScenario, KeepsTradesOnTimeOnSlowerDisks) {
+  const Totals& totals = RunOverload(/*disk_latency=*/16ms);
+  EXPECT_GT(totals.GetReadShare(), 0.9);
+  // The only accepted symptom is that a minority of the trades commits slightly late.
+  EXPECT_GT(totals.GetTradeShare(), 0.6);
+  EXPECT_GT(totals.trade_count + totals.late_count, 0.9 * totals.seconds * kCapacity * kTradeShare);
+  EXPECT_LT(totals.max_latency, 250ms);
+  ExpectKnownIssue(totals.late_count >= (totals.read_count + totals.trade_count) / 100,
+                   "with a disk latency of 16 ms, trades commit after more than 100 ms");
 }
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {

@@ -1,4 +1,5 @@
 // A client whose own path to a node is cut. Every duration is simulated time.
+#include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/relay_frames.h"
 
 namespace pairkv::relay_test {
@@ -18,6 +19,11 @@ class RelayScenario : public testing::Test {
   }
 
   uint64_t GetClientCounter(std::string_view name) { return client_.process->counters().Get(name); }
+
+  bool HasPrimaries(const SimProgram& node) {
+    return std::ranges::any_of(cluster_.GetMap().routes(),
+                               [&](const Route& route) { return route.primary.node == node.index; });
+  }
 
   Scenario scenario_;
   SimCluster& cluster_ = scenario_.cluster();
@@ -94,11 +100,46 @@ TEST_F(RelayScenario, ClientReturnsToTheDirectPath) {
 TEST_F(RelayScenario, NodeThatEveryClientReachesThroughARelayGivesUpItsPrimaries) {
   scenario_.CutLinks(primary_, cluster_.clients());
   const Time start_time = scenario_.now();
-  while (&scenario_.GetPrimary("key") == &primary_ && scenario_.now() - start_time < 1500ms) {
+  while (HasPrimaries(primary_) && scenario_.now() - start_time < 1500ms) {
     for (const size_t client_index : {0, 1}) EXPECT_EQ(scenario_.Read("key", client_index), "0");
     cluster_.RunFor(10ms);
   }
-  EXPECT_NE(&scenario_.GetPrimary("key"), &primary_);
+  EXPECT_LT(ToMilliseconds(scenario_.now() - start_time), 1500);
+  EXPECT_FALSE(HasPrimaries(primary_));
+  EXPECT_GT(GetClientCounter("client_relayed_links"), 0);
+  EXPECT_EQ(WaitForCheck(cluster_, CheckServing, kFailoverTimeout), absl::OkStatus());
+
+  // The node becomes the primary again, and no client reaches it directly.
+  ASSERT_EQ(&scenario_.GetBackup("key"), &primary_);
+  cluster_.KillProgram(scenario_.GetPrimary("key"));
+  const Time kill_time = scenario_.now();
+  EXPECT_EQ(scenario_.Read("key"), "0");
+  EXPECT_LT(ToMilliseconds(scenario_.now() - kill_time), 1500);
+  for (const SimProgram* controller : cluster_.controllers()) {
+    EXPECT_EQ(controller->process->counters().Get("controller_exclusions"), 0);
+  }
+  scenario_.FinishAndCheck();
+}
+
+TEST_F(RelayScenario, ConcurrentWritesApplyOnceWhileTheirRelayedPrimaryIsReplaced) {
+  scenario_.CutLinks(primary_, cluster_.clients());
+  const Time start_time = scenario_.now();
+  size_t write_count = 0;
+  const auto run_concurrent_increments = [&] {
+    std::vector<const Scenario::PendingResult*> writes;
+    for (const size_t client_index : {0, 1, 2}) {
+      writes.push_back(&scenario_.StartCall(client_index, {MakeIncrement("key")}));
+    }
+    for (const auto* write : writes) EXPECT_TRUE(scenario_.WaitForResult(*write).is_committed());
+    write_count += writes.size();
+  };
+  while (HasPrimaries(primary_) && scenario_.now() - start_time < 1500ms) {
+    run_concurrent_increments();
+  }
+  EXPECT_FALSE(HasPrimaries(primary_));
+  EXPECT_GT(GetClientCounter("client_relayed_links"), 0);
+  run_concurrent_increments();
+  EXPECT_EQ(scenario_.Read("key"), std::to_string(write_count));
   scenario_.FinishAndCheck();
 }
 

@@ -23,6 +23,7 @@ constexpr std::array kRarePathCounters = {
     "client_locking_reads",
     "client_one_round_resolves",
     "client_own_lock_waits",
+    "client_relayed_links",
     "client_resolved_committed",
     "client_resolved_not_applied",
     "client_script_sources_sent",
