@@ -128,16 +128,17 @@ has every earlier case, but an old copy without a reboot is now 6% of its runs i
 ## Fourth review
 
 A review of the changes from dc161759 to 0c81c0b4. The verdicts are model-labelled. The model wrote none of the changes, and built and ran nothing.
+The follow-ups ("Since", "Still open") were added afterwards, and have had no review.
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `NodeThatNoClientReachesGivesUpItsPrimaries`, `ClusterLeavesANodeThatNoClientReaches` | They refuse relays, with unchanged assertions | Looser for the default: the variant with relays has no writes and no later kill, and checks one key's primary |
+| `NodeThatNoClientReachesGivesUpItsPrimaries`, `ClusterLeavesANodeThatNoClientReaches` | They refuse relays, with unchanged assertions | Looser for the default: the variant with relays has no writes and no later kill, and checks one key's primary. Since restored: `RelayScenario` asserts all of these with relays |
 | `OneClientWithABadNetworkMovesNoBucket`, `OneClientWithABrokenPathMovesNoBucket` | They refuse relays | As strict: `RelayScenario` asserts an unchanged epoch with the default |
 | The scenarios of `one_round_test.cc` | They refuse relays, which would bypass the held frames | As strict for each rule. Only the seeds lose a one-round reply while relays are on |
-| `test_gateway_threads.py` | It asserts one thread with one connection instead of seven | Looser: one connection is never split. The earlier form depended on preemptions |
-| `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` | Ported, with the earlier load, durations and shares | Looser than in 0.2.1: a trade takes about 4 times as long as a read, not 9. Its author reports 74% on time with disks of 16 ms instead of 12 |
+| `test_gateway_threads.py` | It asserts one thread with one connection instead of seven | Looser: one connection is never split. The earlier form depended on preemptions. Since replaced by `SessionBalancerTest`, in simulated time; it fails with a saturation threshold of 0.7, and without the second saturated interval |
+| `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` | Ported, with the earlier load, durations and shares | Looser than in 0.2.1: a trade takes about 4 times as long as a read, not 9. Its author reports 74% on time with disks of 16 ms instead of 12. **Still open**: `KeepsTradesOnTimeOnSlowerDisks` now has 16 ms as an expected failure. Trades on time are 70% of the capacity's, against a bound of 90%, and the slowest call takes 187 ms |
 | Simulated datagrams | All that are pending share one buffer, also on hosts without offload | Slightly looser: ASan misses a read past a datagram's end. `DatagramRunTest` has separate buffers |
-| Random seeds | One more fault, the feed in a fifth of the seeds, five more planted bugs and four more required counters. Every seed's run changes | Apart from the next row as strict: counts, checks and the share with the backup check are unchanged. No counter requires a relay |
+| Random seeds | One more fault, the feed in a fifth of the seeds, five more planted bugs and four more required counters. Every seed's run changes | Apart from the next row as strict: counts, checks and the share with the backup check are unchanged. No counter requires a relay. Since added: `client_relayed_links` |
 | The planted bug `trust_copied_files` | None of 3,000 seeds caught it, so it [moved](old-disks.md#the-random-seeds-lost-sight-of-copied-files) to `CopiedFilesScenario` | As strict for that rule, but looser for the seeds: no test shows that they detect an old copy |
 | `OpenLoopScenario`, `ClosedLoopScenario`, `OnlyClientThatCannotReachAPrimaryIsServed` | Three expected failures are assertions, and the closed loop has a latency bound | Stricter |
 | `test_interrupted_restart.py`, `test_containers.py` | The controller's state replaces the marker file and the `postStart` hook | As strict |
@@ -145,6 +146,6 @@ A review of the changes from dc161759 to 0c81c0b4. The verdicts are model-labell
 | `test_command_limits.py` | Repetitions of failed cases were added and removed | Unchanged |
 | The other existing tests | Added cases, changed interfaces, messages and format numbers | As strict |
 | `test_a_planned_promotion_loses_nothing`, new | It accepts a lost write if the command warns | Weak: a premature warning passes |
-| `test_diagnosis.py`, new | Healthy disks must average under 25 ms a sync | It depends on the disk's speed. Comparing the nodes would not |
+| `test_diagnosis.py`, new | Healthy disks must average under 25 ms a sync | It depends on the disk's speed. Comparing the nodes would not. Since changed: the slow node must have the highest mean, above 25 ms |
 
 No new test lacks an assertion. Reading found no race in `test_feed.py`, `test_standby.py` or `test_shards.py`.

@@ -21,8 +21,9 @@ class RelayScenario : public testing::Test {
   uint64_t GetClientCounter(std::string_view name) { return client_.process->counters().Get(name); }
 
   bool HasPrimaries(const SimProgram& node) {
-    return std::ranges::any_of(cluster_.GetMap().routes(),
-                               [&](const Route& route) { return route.primary.node == node.index; });
+    return std::ranges::any_of(cluster_.GetMap().routes(), [&](const Route& route) {
+      return route.primary.node == node.index;
+    });
   }
 
   Scenario scenario_;
