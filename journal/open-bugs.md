@@ -25,6 +25,7 @@ The README and docs/known-issues.md have the effect of each row.
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
 | new | A rolling restart of six nodes takes 23-27 s, and made 68 trades late in one of three runs; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
+| new | A pipeline of trades on hot keys, some of whose checks fail, runs on a saturated gateway beside other writers: its remaining blocks get `-UNKNOWN` without a fault (2 of 24 pipelines; rarer in 0.2.1) | **open**; probably a deadline is extended only after a commit | None | [gateway-overload](gateway-overload.md) |
 | new | A restart takes 3-5 s for each GB | partly fixed | None | [restart](restart.md) |
 | new | The newest segment of an archive is damaged: the archiver stops until it gets a new directory | **open** | None | [feed-archive](feed-archive.md) |
 | new | A standby catches up at only 100,000 source ops/s, and once stood still for 4 s after a restart of its follower | **open**, not traced | None | [standby](standby.md) |
@@ -255,6 +256,7 @@ None of these has an expected-failure test.
   got `-TRYAGAIN` once, and `test_stalled_native_clients_stay_within_the_memory_limit` once exceeded its peak. The last two are not traced.
 - The fix for the slowdown after the first compaction was not measured on real processes. `BurstScenario` had one failover under other controller gains.
 - Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
+- None of 3,000 random seeds catches the planted bug `trust_copied_files` any more, and only `CopiedFilesScenario` does. The [review](changed-tests-0.3.md#fourth-review) does not count that as equally strict.
 - The simulator's pending datagrams share one buffer, so ASan cannot see a read past the end of one.
 - `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.

@@ -92,10 +92,29 @@ absl::Status RemoveNode(const std::string& directory, AdminSession& session, Nod
   return local_cluster ? local_cluster->ForgetNode(node) : absl::OkStatus();
 }
 
+// A removal is final, so a selection that the controller would refuse in part is refused as a
+// whole.
+absl::Status CheckNoNodeServes(AdminSession& session, const std::vector<NodeId>& nodes) {
+  PAIRKV_TRY_VALUE(status, session.GetStatus());
+  for (const NodeSummary& node : status.nodes) {
+    if ((node.state == NodeState::kUp || node.state == NodeState::kDraining) &&
+        std::ranges::count(nodes, node.node) > 0) {
+      return absl::FailedPreconditionError(
+          fmt::format("node {} is up, so no node is removed; drain it and wait until it is drained",
+                      node.node));
+    }
+  }
+  return absl::OkStatus();
+}
+
 absl::Status RunRemove(const AdminFlags& flags) {
   PAIRKV_TRY_VALUE(session, ConnectForSelection(flags));
   PAIRKV_TRY_VALUE(nodes, SelectNodes(flags, session));
-  for (const NodeId node : nodes) PAIRKV_TRY(RemoveNode(flags.connection.directory, session, node));
+  if (nodes.size() > 1) PAIRKV_TRY(CheckNoNodeServes(session, nodes));
+  for (const NodeId node : nodes) {
+    PAIRKV_TRY(RemoveNode(flags.connection.directory, session, node));
+    if (nodes.size() > 1) fmt::print(stderr, "removed node {}\n", node);
+  }
   return PrintSuccess(flags, DescribeSelection(flags) + " is removed");
 }
 

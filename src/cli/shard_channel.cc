@@ -3,7 +3,6 @@
 #include <sys/socket.h>
 
 #include <cerrno>
-#include <csignal>
 #include <future>
 
 namespace pairkv {
@@ -79,7 +78,8 @@ void ShardChannel::ServeRequests() {
   }
   // A service manager signals every process of the command. After the supervisor's request, that
   // signal would count as a second one, which skips the replies that are due.
-  std::signal(SIGTERM, SIG_IGN);
+  const auto stop_handler = std::signal(SIGTERM, SIG_IGN);
+  std::signal(kShardSecondStopSignal, stop_handler);
   std::signal(SIGINT, SIG_IGN);
   loop_.Post([http = http_, &loop = loop_] {
     if (*http != nullptr) loop.Stop();

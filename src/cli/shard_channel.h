@@ -3,6 +3,7 @@
 #ifndef PAIRKV_CLI_SHARD_CHANNEL_H_
 #define PAIRKV_CLI_SHARD_CHANNEL_H_
 
+#include <csignal>
 #include <optional>
 #include <string>
 #include <thread>
@@ -14,6 +15,8 @@ namespace pairkv {
 
 // The descriptor under which a shard inherits its socket.
 inline constexpr int kShardDescriptor = 3;
+// How the supervisor passes on its own second stop signal.
+inline constexpr int kShardSecondStopSignal = SIGUSR1;
 // Below the one second for which an orchestrator waits for a probe by default.
 inline constexpr Duration kShardResponseTimeout = std::chrono::milliseconds(800);
 

@@ -55,7 +55,7 @@ void ShardSupervisor::OnExit(uint32_t index, int wait_status) {
     const bool is_usage_error = has_exited && WEXITSTATUS(wait_status) == kUsageExitCode;
     first_failure_.Update(is_usage_error ? MarkUsageError(failure) : failure);
   }
-  loop_.Stop();
+  if (!is_stopping_ || !HasRunningShard()) loop_.Stop();
 }
 
 void ShardSupervisor::SignalShards(int signal_number) const {
@@ -75,7 +75,10 @@ absl::Status ShardSupervisor::StopShards() {
   }
   Timer kill_timer(loop_, [this] { SignalShards(SIGKILL); });
   kill_timer.Start(kShardStopTimeout);
-  while (HasRunningShard()) loop_.Run();
+  while (HasRunningShard()) {
+    loop_.Run();  // Until the last exit, or another stop signal.
+    SignalShards(kShardSecondStopSignal);
+  }
   return first_failure_;
 }
 

@@ -63,6 +63,8 @@ def test_commands_select_a_zone_or_a_host(start_cluster):
     cluster.run("admin", "safe-to-stop", "--host", host)
     cluster.run("cluster", "restart", "--timeout", 60)
     assert list_states(cluster) == ["drained"] + ["up"] * 5
+    refusal = cluster.run("admin", "remove", "--zone", "zone-0", check=False)
+    assert "node 3 is up, so no node is removed" in refusal.stderr
     cluster.run("admin", "remove", "--host", host)
     for selection, error in (["--host", host], "no node is in host"), ([], "expected one of"):
         assert error in cluster.run("admin", "undrain", *selection, check=False).stderr
