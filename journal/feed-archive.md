@@ -62,6 +62,11 @@ the keys in each segment would help for idle players only.
   position is now searched for one that the backup has.
 - A rollback could not start if the writes to undo had filled the memory. It now deletes first.
 - `local` became UTC with a POSIX `TZ`, and the tokens of a merged pipeline were listed twice.
+- A rollback of 200 MB on nodes of 512 MB overflowed the feed with its own chunks of 64 MiB, and the gap then refused every
+  repetition. `import` had the same loop. Both now read the nodes' gauges before each chunk, wait until none is above 25%,
+  and write a quarter of the lowest limit. Waiting for the archive alone does not tell how large a chunk may be, so only a
+  rollback without the admin's password does that, with 1 MiB. A restore is not paced, and overflowed a retention of 1 MiB;
+  a backup after it makes the feed usable again.
 
 ## Catching up
 The worst gap was in the reader. After a bulk load of 1M accounts it advanced by 1 ms in each 30 ms round, took

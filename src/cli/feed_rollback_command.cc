@@ -6,6 +6,7 @@
 #include "backup/import_writer.h"
 #include "backup/json_lines.h"
 #include "cli/commands.h"
+#include "cli/feed_pacer.h"
 #include "cli/point_in_time.h"
 #include "cluster/cluster_probe.h"
 #include "cluster/status_macros.h"
@@ -15,7 +16,8 @@
 namespace pairkv {
 namespace {
 
-constexpr size_t kRollbackChunkBytes = size_t{64} << 20U;
+// Without the nodes' limits, each chunk waits for the archive. The lowest default limit is 6 MiB.
+constexpr size_t kMinRollbackChunkBytes = size_t{1} << 20U;
 // Clients must not write the keys during this time from the start of the command.
 constexpr uint64_t kWriteFreeIntervalUs = 1'000'000;
 constexpr size_t kMaxRollbackRoundCount = 3;
@@ -114,8 +116,13 @@ class Rollback {
   }
 
   absl::Status WriteKeys(ClusterProbe& probe, ImportWriter& writer, ImportSpool& spool) {
+    FeedPacer pacer(probe, printer_, std::chrono::seconds(flags_.timeout_s));
     for (size_t key_count = 0; key_count < spool.key_count();) {
-      PAIRKV_TRY_VALUE(keys, spool.ReadKeys(kRollbackChunkBytes));
+      PAIRKV_TRY(pacer.WaitForCapacity());
+      if (!pacer.chunk_bytes()) {
+        PAIRKV_TRY(WaitForArchive(*point_.archive, ReadUnixTimeUs(), printer_).status());
+      }
+      PAIRKV_TRY_VALUE(keys, spool.ReadKeys(pacer.chunk_bytes().value_or(kMinRollbackChunkBytes)));
       key_count += keys.size();
       PAIRKV_TRY(probe.Await<absl::Status>(
           [&](auto done) { writer.WriteKeys(std::move(keys), std::move(done)); }));

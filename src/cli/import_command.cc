@@ -10,6 +10,7 @@
 #include "backup/json_lines.h"
 #include "backup/redis_reader.h"
 #include "cli/commands.h"
+#include "cli/feed_pacer.h"
 #include "cli/progress_printer.h"
 #include "cluster/files.h"
 #include "cluster/status_macros.h"
@@ -98,13 +99,18 @@ absl::Status RunImport(const ImportFlags& flags) {
     if (!status.ok()) return AppendToMessage(status, "nothing was written");
   }
   ImportWriter writer(probe.loop(), *client, timeout);
+  FeedPacer pacer(probe, printer, timeout);
   size_t key_count = 0;
   while (true) {
-    PAIRKV_TRY_VALUE(keys, spool.ReadKeys(kChunkBytes));
+    absl::Status status =
+        key_count < spool.key_count() ? pacer.WaitForCapacity() : absl::OkStatus();
+    PAIRKV_TRY_VALUE(keys, spool.ReadKeys(pacer.chunk_bytes().value_or(kChunkBytes)));
     if (keys.empty()) break;
     key_count += keys.size();
-    const auto status = probe.Await<absl::Status>(
-        [&](auto done) { writer.WriteKeys(std::move(keys), std::move(done)); });
+    if (status.ok()) {
+      status = probe.Await<absl::Status>(
+          [&](auto done) { writer.WriteKeys(std::move(keys), std::move(done)); });
+    }
     if (!status.ok()) return AppendToMessage(status, "other keys may be written, so import again");
     printer.PrintLineIfDue("wrote {} of {} keys", key_count, spool.key_count());
   }

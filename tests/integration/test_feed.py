@@ -212,6 +212,30 @@ def test_gap_is_never_crossed_silently(cluster: Cluster, tmp_path: Path) -> None
     assert json.loads(export.stdout)["value"] == "after the backup"
 
 
+def test_import_and_rollback_wait_for_the_archiver(cluster: Cluster, tmp_path: Path) -> None:
+    backups, archive, source = tmp_path / "backups", tmp_path / "feed", tmp_path / "keys.jsonl"
+    # The values are 1.5 times the retention of the four nodes.
+    keys, value = [f"item:{index}" for index in range(600)], "x" * 10_000
+    lines = [json.dumps({"key": key, "type": "string", "value": value}) + "\n" for key in keys]
+    source.write_text("".join(lines))
+    client = cluster.connect()
+    cluster.run("feed", "on", "--retention-mib", 1)
+    with run_archiver(cluster, archive):
+        cluster.run("backup", "create", "--to", backups)
+    refusal = cluster.run("import", source, "--timeout", 1, check=False)
+    assert refusal.returncode == 1, refusal.stdout
+    with run_archiver(cluster, archive):
+        cluster.run("import", source)
+        position = wait_for_position(archive)
+        assert client.delete(*keys) == len(keys)
+        wait_for_position(archive)
+        # This fails if the feed has a gap.
+        cluster.run(
+            "feed", "rollback", "--from", backups, "--to", position, "--prefix=item:", "--apply"
+        )
+    assert client.mget(keys) == [value.encode()] * len(keys)
+
+
 def check_archiver_resumes(directory: str, http_port: str) -> None:
     disk = Path(directory) / "disk"
     disk.mkdir()
