@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 from typing import Any
 
@@ -105,5 +106,9 @@ def test_a_planned_promotion_loses_nothing(
         cluster.run("backup", "create", "--to", backups)
         standby.run("backup", "restore", "--from", backups, "--standby")
         cluster.connect().set("key", "last")
+        start_time = time.monotonic()
         result = standby.run("standby", "promote", "--archive", archive)
-    assert standby.connect().get("key") == b"last" or "has stopped" in result.stderr
+        elapsed_seconds = time.monotonic() - start_time
+    # An overloaded machine can stall the archiver, which the command reports after 5 s.
+    has_timed_out = "has stopped" in result.stderr and elapsed_seconds >= 5
+    assert standby.connect().get("key") == b"last" or has_timed_out, result.stderr
