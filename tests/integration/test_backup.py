@@ -186,6 +186,17 @@ def test_backup_of_format_1_is_readable():
     assert run_pairkv("backup", "export", fixture).stdout == (fixture / "export.jsonl").read_text()
 
 
+def test_backup_of_format_3_and_archive_of_format_1_are_readable() -> None:
+    fixture = REPOSITORY / "tests/compatibility/backup_version_3"
+    run_pairkv("backup", "verify", fixture)
+    for command, expected_name in (
+        (["backup", "export", fixture], "export.jsonl"),
+        (["backup", "export", fixture, "--until", "end"], "export_at_end.jsonl"),
+        (["feed", "read", fixture / "feed"], "feed.jsonl"),
+    ):
+        assert run_pairkv(*command).stdout == (fixture / expected_name).read_text()
+
+
 def test_backup_of_format_2_restores_with_its_token(start_cluster):
     fixture = REPOSITORY / "tests/compatibility/backup_version_2"
     assert run_pairkv("backup", "export", fixture).stdout == (fixture / "export.jsonl").read_text()
