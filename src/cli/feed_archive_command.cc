@@ -8,6 +8,7 @@
 #include "archive/feed_time.h"
 #include "backup/directory_storage.h"
 #include "cli/commands.h"
+#include "cli/config_file.h"
 #include "cli/heap.h"
 #include "cluster/cluster_probe.h"
 #include "cluster/files.h"
@@ -123,6 +124,7 @@ void AddFeedArchiveCommand(CLI::App& feed, int& exit_code) {
   CLI::App& command =
       *feed.add_subcommand("archive", "Copy the feed into a directory, until SIGINT or SIGTERM");
   ArchiveFlags& flags = BindCommand(command, exit_code, RunArchiver);
+  AddConfigFileOption(command);
   command.add_option("--to", flags.directory, "The archive's directory")->required();
   AddConnectionOptions(command, flags.connection);
   command.remove_option(command.get_option("--json"));

@@ -71,7 +71,12 @@ def test_debian_package(tmp_path):
     run_program("dpkg-deb", "--extract", package, tmp_path / "root")
     prefix = tmp_path / "root/usr"
     units = sorted(path.name for path in (prefix / "lib/systemd/system").iterdir())
-    assert units == ["pairkv-controller.service", "pairkv-gateway.service", "pairkv-node@.service"]
+    assert units == [
+        "pairkv-archiver.service",
+        "pairkv-controller.service",
+        "pairkv-gateway.service",
+        "pairkv-node@.service",
+    ]
     check_installation(prefix, tmp_path)
 
 
