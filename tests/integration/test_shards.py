@@ -90,7 +90,8 @@ def test_shards_serve_restart_and_stop_together(start_cluster, exit_stack, tmp_p
         # A service manager also signals each shard, which must still deliver its replies.
         wait_until(lambda: not is_port_open(base_port + 1))
         os.kill(first_pid, signal.SIGTERM)
-        assert [connection.read_reply() for _ in range(15)][-1] == 1
+        assert [connection.read_reply() for _ in range(14)].count(b"x" * 2**20) == 14
+        assert connection.read_reply() == 1
     assert supervisor.wait(60) == 0
     assert not is_port_open(base_port + 3)
 
