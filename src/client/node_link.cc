@@ -125,6 +125,13 @@ bool NodeLink::CheckLiveness(Duration timeout) {
   return !is_unresponsive_;
 }
 
+bool NodeLink::IsHandshakeQueued() const {
+  if (channel_ == nullptr || is_open() || is_relayed()) return false;
+  // Only output that waits for a TLS handshake is unsent without counting as unacknowledged.
+  const Connection& connection = channel_->connection();
+  return connection.GetUnsentBytes() > 0 && connection.GetUnacknowledgedBytes() == 0;
+}
+
 void NodeLink::MarkVerified() {
   if (is_open() && !std::exchange(is_verified_, true)) handler_.OnLinkReady(*this);
 }

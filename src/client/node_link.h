@@ -85,6 +85,8 @@ class NodeLink final : private Channel::Handler {
   // Pings the node if it has sent nothing for `timeout`. Returns false if the link is not open, or
   // if that ping is older than `timeout`; requests then wait in the client until the node answers.
   bool CheckLiveness(Duration timeout);
+  // Whether a direct TLS handshake waits for either process, and not for the network.
+  bool IsHandshakeQueued() const;
   // OnLinkReady follows when the node answers.
   void StartPinging();
   // Calls OnLinkReady. Does nothing if the link is closed or already verified. See RouteTracker.

@@ -13,6 +13,8 @@ constexpr int kGracePeriodDivisor = 4;  // Of the timeout of a probe.
 void PathSelector::ProbeRelay(NodeLink& link, Duration timeout) {
   const NodeInfo* info = map_.FindNode(link.node());
   if (relay_timeout_timer_.is_running() || info == nullptr || !info->is_up) return;
+  // The path works, and a probe would add handshakes to those that delay this one.
+  if (link.IsHandshakeQueued()) return;
   const Time now = runtime_.GetTime();
   if (now - relay_probe_time_ > 2 * timeout) attempt_count_ = 0;
   const NodeLink* relay = ChooseRelay(link);

@@ -1,5 +1,7 @@
 #include "runtime/authentication_limiter.h"
 
+#include "policy/transport_tuning.h"
+
 namespace pairkv {
 namespace {
 
@@ -28,12 +30,15 @@ bool AuthenticationLimiter::EvictOldestHolder(Duration min_age) {
   return true;
 }
 
-bool AuthenticationLimiter::TryAdmit(Entry& entry) {
-  if (entry.list_ == nullptr) {
-    AppendEntry(holders_.size() < kMaxAdmittedCount ? holders_ : waiters_, entry);
-  }
-  if (!waiters_.empty()) eviction_timer_.Start(kEvictionInterval);
-  return entry.list_ == &holders_;
+void AuthenticationLimiter::AddWaiter(Entry& entry) {
+  AppendEntry(waiters_, entry);
+  admission_timer_.Start(Duration::zero());
+}
+
+void AuthenticationLimiter::AddDialer(Entry& entry, bool has_started) {
+  AppendEntry(dialers_, entry);
+  if (has_started) dialers_.splice(dialers_.begin(), dialers_, entry.position_);
+  admission_timer_.Start(Duration::zero());
 }
 
 void AuthenticationLimiter::AppendEntry(std::list<Entry*>& list, Entry& entry) {
@@ -44,15 +49,31 @@ void AuthenticationLimiter::AppendEntry(std::list<Entry*>& list, Entry& entry) {
   entry.start_time_ = runtime_.GetTime();
 }
 
-// The newest goes first: behind thousands of stalled handshakes, every waiter would time out.
-void AuthenticationLimiter::AdmitWaiters() {
-  while (!waiters_.empty() &&
-         (holders_.size() < kMaxAdmittedCount || EvictOldestHolder(kMinAdmittedDuration))) {
-    Entry& entry = *waiters_.back();
-    AddHolder(entry);
-    entry.OnAdmitted();
+AuthenticationLimiter::Entry* AuthenticationLimiter::AdmitNextEntry() {
+  if (!dialers_.empty()) {
+    Entry* dialer = dialers_.front();
+    dialer->LeaveLimiter();
+    return dialer;
   }
-  if (!waiters_.empty()) eviction_timer_.Start(kEvictionInterval);
+  const bool is_full = holders_.size() >= kMaxAdmittedCount;
+  if (is_full && !EvictOldestHolder(kMinAdmittedDuration)) return nullptr;
+  // Behind thousands of stalled handshakes, or in a queue as long as the peers' timeout, every
+  // waiter would time out. Then the newest goes first.
+  const bool is_overloaded =
+      is_full || runtime_.GetTime() - waiters_.front()->start_time_ >= kMinAdmittedDuration;
+  Entry* waiter = is_overloaded ? waiters_.back() : waiters_.front();
+  AddHolder(*waiter);
+  return waiter;
+}
+
+void AuthenticationLimiter::AdmitWaiters() {
+  const Time end_time = runtime_.ReadPreciseTime() + runtime_.GetTransportTuning().input_slice;
+  while (!dialers_.empty() || !waiters_.empty()) {
+    Entry* entry = AdmitNextEntry();
+    if (entry == nullptr) return eviction_timer_.Start(kEvictionInterval);
+    entry->OnAdmitted();
+    if (runtime_.ReadPreciseTime() >= end_time) return admission_timer_.Start(Duration::zero());
+  }
 }
 
 }  // namespace pairkv

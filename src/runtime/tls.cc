@@ -86,7 +86,7 @@ class TlsConnection final : public BufferedConnection,
                 std::unique_ptr<Connection> transport, const std::string* host)
       : BufferedConnection(connections), transport_(std::move(transport)), ssl_context_(context) {
     transport_->SetHandler(this);
-    if (host != nullptr && CreateSession()) StartClientHandshake(*host);
+    if (host != nullptr && CreateSession()) PrepareClientHandshake(*host);
   }
 
   TlsConnection(ConnectionContext& connections, std::unique_ptr<Connection> transport,
@@ -109,7 +109,9 @@ class TlsConnection final : public BufferedConnection,
     return BufferedConnection::GetUnsentBytes() + transport_->GetUnsentBytes();
   }
   size_t GetUnacknowledgedBytes() const override {
-    return BufferedConnection::GetUnsentBytes() + transport_->GetUnacknowledgedBytes();
+    // Output that waits for the handshake says nothing about the path to the peer's host.
+    const size_t plaintext_bytes = IsEstablished() ? BufferedConnection::GetUnsentBytes() : 0;
+    return plaintext_bytes + transport_->GetUnacknowledgedBytes();
   }
   void SetDeadPeerTimeout(Duration timeout) override { transport_->SetDeadPeerTimeout(timeout); }
   // The transport ends its stream once it has sent the alert close_notify.
@@ -226,34 +228,51 @@ class TlsConnection final : public BufferedConnection,
     }
   }
 
-  // Returns false if `input`, the first bytes of an accepted connection, cannot be handled now.
-  bool StartServerHandshake(std::string_view input) {
-    if (input.front() == SSL3_RT_HANDSHAKE && input.size() < kClientHelloPrefixBytes) return false;
+  // Takes `input`, the first bytes of an accepted connection, and returns how many it consumed.
+  size_t ReceiveClientHello(std::string_view input) {
+    if (input.front() == SSL3_RT_HANDSHAKE && input.size() < kClientHelloPrefixBytes) return 0;
     if (const size_t hello_bytes = ReadClientHelloBytes(input);
         hello_bytes > kMaxClientHelloBytes) {
       FailWithMessage(fmt::format("a ClientHello of {} bytes exceeds the limit of {}", hello_bytes,
                                   kMaxClientHelloBytes));
-      return false;
+    } else if (needs_admission_) {
+      HoldHandshakeInput(input);
+      context().authentication_limiter.AddWaiter(*this);
+    } else {
+      StartServerHandshake(input);
     }
-    if (needs_admission_ && !context().authentication_limiter.TryAdmit(*this)) {
-      transport_->SetReadingPaused(true);
-      return false;
-    }
-    if (!CreateSession()) return false;
+    return input.size();
+  }
+
+  void HoldHandshakeInput(std::string_view input) {
+    handshake_input_.Append(input);
+    transport_->SetReadingPaused(true);
+  }
+
+  void StartServerHandshake(std::string_view client_hello) {
+    // The key exchange takes milliseconds, and a peer that has closed can never finish it.
+    if (transport_->HasPeerClosed()) FailWithClosedPeer();
+    if (has_failed() || !CreateSession()) return LeaveLimiter();
     SSL_set_accept_state(session_.get());
-    return true;
+    HandleRecords(client_hello);
   }
 
   void EndAdmission() {
     if (!is_awaiting_authentication_ && IsEstablished()) LeaveLimiter();
   }
-  void OnAdmitted() override { transport_->SetReadingPaused(false); }
+  void OnAdmitted() override {
+    transport_->SetReadingPaused(false);
+    const ByteBuffer input = std::exchange(handshake_input_, {});
+    if (session_ == nullptr) return StartServerHandshake(input.view());
+    if (has_failed()) return;
+    input.empty() ? SendClientHello() : HandleRecords(input.view());
+  }
   void OnEvicted() override {
     session_.reset();
     FailWithMessage("too many connections have not authenticated");
   }
 
-  void StartClientHandshake(const std::string& host) {
+  void PrepareClientHandshake(const std::string& host) {
     SSL* session = session_.get();
     SSL_set_connect_state(session);
     SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
@@ -263,6 +282,11 @@ class TlsConnection final : public BufferedConnection,
          SSL_set_tlsext_host_name(session, host.c_str()) != 1)) {
       return FailWithTlsError();
     }
+    context().authentication_limiter.AddDialer(*this, /*has_started=*/false);
+  }
+
+  void SendClientHello() {
+    SSL* session = session_.get();
     ERR_clear_error();
     if (SSL_get_error(session, SSL_do_handshake(session)) != SSL_ERROR_WANT_READ) {
       FailWithTlsError();
@@ -280,6 +304,10 @@ class TlsConnection final : public BufferedConnection,
   void FailWithMessage(const std::string& message) {
     context().runtime.counters().Increment("tls_failures");
     Fail(absl::UnavailableError("TLS: " + message));
+  }
+
+  void FailWithClosedPeer() {
+    Fail(absl::UnavailableError("TLS: the peer closed the connection during the handshake"));
   }
 
   void EncryptOutput(size_t byte_count) {
@@ -316,11 +344,22 @@ class TlsConnection final : public BufferedConnection,
 
   size_t OnData(std::string_view input) override {
     if (has_failed()) return input.size();
-    if (session_ == nullptr && !StartServerHandshake(input)) return 0;
+    if (session_ == nullptr) return ReceiveClientHello(input);
+    if (IsEstablished() || SSL_is_server(session_.get()) == 1) {
+      HandleRecords(input);
+    } else {
+      HoldHandshakeInput(input);
+      context().authentication_limiter.AddDialer(*this, /*has_started=*/true);
+    }
+    return input.size();
+  }
+
+  // The handler may destroy this connection.
+  void HandleRecords(std::string_view input) {
     const std::string_view records = input.substr(0, HoldUpgradedInput(input));
     const size_t skipped_bytes = std::min(previewed_bytes_, records.size());
     previewed_bytes_ -= skipped_bytes;
-    if (previewed_bytes_ > 0) return input.size();
+    if (previewed_bytes_ > 0) return;
     FlushQueue& flush_queue = context().flush_queue;  // The handler may destroy this connection.
     ByteBuffer plaintext = std::move(previewed_plaintext_);
     if (skipped_bytes < records.size()) DecryptInput(records.substr(skipped_bytes), plaintext);
@@ -328,7 +367,6 @@ class TlsConnection final : public BufferedConnection,
     if (!output().empty()) RequestFlush();  // It may have waited for the handshake.
     if (!plaintext.empty()) DeliverInput(plaintext.view());
     flush_queue.ReclaimStorage(plaintext);
-    return input.size();
   }
 
   // Appends to `plaintext`.
@@ -372,7 +410,7 @@ class TlsConnection final : public BufferedConnection,
   void OnClosed(const absl::Status& reason) override {
     if (!absl::IsOutOfRange(reason)) return Fail(reason);
     if (IsEstablished()) return EndInput();
-    Fail(absl::UnavailableError("TLS: the peer closed the connection during the handshake"));
+    FailWithClosedPeer();
   }
 
   void OnDrained() override {
@@ -382,8 +420,9 @@ class TlsConnection final : public BufferedConnection,
 
   std::unique_ptr<Connection> transport_;
   SSL_CTX* ssl_context_;
-  // An accepted connection has none before its first input.
+  // An accepted connection has none before its handshake starts.
   std::unique_ptr<SSL, decltype(&SSL_free)> session_{nullptr, &SSL_free};
+  ByteBuffer handshake_input_;   // Waits for OnAdmitted.
   std::string_view ciphertext_;  // The input that OpenSSL has not read yet.
   // PreviewData has decrypted this many bytes that have not reached OnData.
   size_t previewed_bytes_ = 0;
