@@ -83,7 +83,7 @@ Even with that layer, libcrypto and its parameter lookups took 11% of a node's b
 
 **The reference run with TLS did not start.** With 1,000 new clients, every variant had a goodput near 0 in the first 5 s. `dc16175` did the same with 1,000 new connections to one core,
 and a later build had not recovered after 15 s. Handshakes took 88% of that core: the test machine's OpenSSL configuration selects P-384, which 3.0 computes with generic code.
-Those handshakes need longer than their timeout of 5 s, so they are probably abandoned and repeated. That is not fixed. A node should finish the handshakes that it has started before it starts others.
+[The cause and the fix](bugs/bug-tls-handshake-storm.md) have their own entry.
 
 ## Rejected
 

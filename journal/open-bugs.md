@@ -143,6 +143,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [Two kinds of suffix were outside the memory limit](bugs/bug-suffixes-outside-the-memory-limit.md)
 - [Keys did not expire in a bucket whose log-only backup had too many entries](bugs/bug-sweeper-skips-overloaded-buckets.md)
 - [A burst of TLS connections is closed before `AUTH`](bugs/bug-tls-connection-burst.md)
+- [A storm of TLS handshakes never ended](bugs/bug-tls-handshake-storm.md)
 - [A node that lost only its peers stayed the only source](bugs/bug-u1-isolated-source.md)
 - [U2: trades that only checked a key starved its writer, and conflicted with each other](bugs/bug-u2-shared-locks.md)
 - [Bug: a client stayed overloaded on a healthy cluster (U3)](bugs/bug-u3-closed-loop-refused.md)
