@@ -60,7 +60,9 @@ the keys in each segment would help for idle players only.
   last gap arrived.
 - With a slow clock on the backup's host, the chosen backup had transactions from after `--until`. The feed after that
   position is now searched for one that the backup has.
-- A rollback could not start if the writes to undo had filled the memory. It now deletes first.
+- A rollback could not start if the writes to undo had filled the memory. It now deletes keys, and restores those that
+  have grown, before the others. A node counts each field written after a hash's deletion as growth, so a refused chunk is
+  repeated with `kHashReplace`.
 - `local` became UTC with a POSIX `TZ`, and the tokens of a merged pipeline were listed twice.
 - A rollback of 200 MB on nodes of 512 MB overflowed the feed with its own chunks of 64 MiB, and the gap then refused every
   repetition. `import` had the same loop. Both now read the nodes' gauges before each chunk, wait until none is above 25%,

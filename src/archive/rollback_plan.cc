@@ -46,11 +46,13 @@ absl::Status VisitDifferences(const std::vector<EncodedRecord>& earlier_records,
     if (!is_live(record)) continue;
     const auto later = unmatched.extract(record.key);
     if (later && HaveEqualContent(record, *later.mapped())) continue;
-    PAIRKV_TRY(visit(ConvertToImportedKey(record), !later.empty()));
+    const bool shrinks = later && later.mapped()->value.size() > record.value.size();
+    PAIRKV_TRY(visit(ConvertToImportedKey(record), !later.empty(), shrinks));
   }
   for (const EncodedRecord& record : later_records) {
     if (!unmatched.contains(record.key)) continue;
-    PAIRKV_TRY(visit({.key = std::string(UnescapeKey(record.key)), .is_absent = true}, true));
+    PAIRKV_TRY(visit({.key = std::string(UnescapeKey(record.key)), .is_absent = true},
+                     /*exists=*/true, /*shrinks=*/true));
   }
   return absl::OkStatus();
 }

@@ -7,8 +7,10 @@
 
 namespace pairkv {
 
-// `key` has the earlier value, or `is_absent`. `exists` describes the key at the replay's position.
-using RollbackVisitor = absl::FunctionRef<absl::Status(const ImportedKey& key, bool exists)>;
+// `key` has the earlier value, or `is_absent`. `exists` describes the key at the replay's position,
+// and `shrinks` is true if its value there is larger, or is to be deleted.
+using RollbackVisitor =
+    absl::FunctionRef<absl::Status(const ImportedKey& key, bool exists, bool shrinks)>;
 
 // Visits the selected keys whose value or expiry time at the position of `replay` differs from that
 // at `target`. A key that expires by `now_ms` counts as absent. It reads only the buckets of

@@ -70,10 +70,11 @@ void ImportWriter::WriteKeys(std::vector<ImportedKey> keys, DoneCallback done) {
 }
 
 // A key starts a new batch if it would make the last one large.
-void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
+void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) const {
   static_assert(kBatchBytes + (kBatchOperationCount + 2) * kMaxKeyBytes + kMaxValueBytes <=
                 kMaxTransactionBytes);
-  if (batches.empty() || batches.back().byte_count >= kBatchBytes ||
+  const bool is_replaced = !key.fields.empty() && (replaces_hashes_ || !FitsTransaction(key));
+  if (is_replaced || batches.empty() || batches.back().byte_count >= kBatchBytes ||
       batches.back().operations.size() + key.fields.size() >= kBatchOperationCount) {
     batches.emplace_back();
   }
@@ -87,7 +88,7 @@ void ImportWriter::AddKey(ImportedKey key, BucketBatches& batches) {
   if (key.fields.empty()) {
     return add_operation({OpCode::kSet, kAbsoluteTime, {}, {}, std::move(key.value), expiry_ms});
   }
-  if (!FitsTransaction(key)) {
+  if (is_replaced) {
     batches.back().byte_count = kBatchBytes;  // No other key may join this batch.
     return add_operation({OpCode::kHashReplace, kAbsoluteTime, {}, {}, EncodeHash(key), expiry_ms});
   }

@@ -15,8 +15,10 @@ class ImportWriter {
   using DoneCallback = absl::AnyInvocable<void(absl::Status)>;
 
   // `client` has a map. A transaction that is refused is repeated for up to `timeout`.
-  ImportWriter(Runtime& runtime, ClientCore& client, Duration timeout)
-      : runtime_(runtime), client_(client), timeout_(timeout) {}
+  // With `replaces_hashes`, each hash takes a transaction of its own. That is slower, but a node at
+  // its memory limit accepts it if the hash does not grow.
+  ImportWriter(Runtime& runtime, ClientCore& client, Duration timeout, bool replaces_hashes = false)
+      : runtime_(runtime), client_(client), timeout_(timeout), replaces_hashes_(replaces_hashes) {}
 
   // Replaces the value of each of `keys`. Of two equal keys the later one wins.
   // After a failure it waits for the running transactions, and starts no others.
@@ -30,7 +32,7 @@ class ImportWriter {
   };
   using BucketBatches = std::deque<Batch>;  // They run one after another.
 
-  static void AddKey(ImportedKey key, BucketBatches& batches);
+  void AddKey(ImportedKey key, BucketBatches& batches) const;
   // Starts the first of `batches`, or else moves on to the next bucket.
   void WriteNextBatch(BucketBatches* batches);
   void WriteBatch(BucketBatches& batches, Time deadline);
@@ -38,6 +40,7 @@ class ImportWriter {
   Runtime& runtime_;
   ClientCore& client_;
   Duration timeout_;
+  bool replaces_hashes_;
   std::vector<BucketBatches> buckets_;
   size_t next_bucket_index_ = 0;
   size_t running_count_ = 0;

@@ -57,17 +57,16 @@ class Rollback {
         probe.loop(),
         {.seed_addresses = probe.settings().seed_addresses, .password = probe.settings().password});
     PAIRKV_TRY(probe.Await<absl::Status>([&](auto done) { client->WaitForMap(std::move(done)); }));
-    ImportWriter writer(probe.loop(), *client, std::chrono::seconds(flags_.timeout_s));
     for (size_t round = 0;; ++round) {
-      PAIRKV_TRY_VALUE(deletions, CreateSpool());
-      PAIRKV_TRY_VALUE(writes, CreateSpool());
-      PAIRKV_TRY(PlanWrites(&deletions, &writes));
-      if (deletions.key_count() + writes.key_count() == 0) return PrintSummary(counts);
-      // The deletions go first, because the writes may need their memory.
+      PAIRKV_TRY_VALUE(shrinking_writes, CreateSpool());
+      PAIRKV_TRY_VALUE(other_writes, CreateSpool());
+      PAIRKV_TRY(PlanWrites(&shrinking_writes, &other_writes));
+      if (shrinking_writes.key_count() + other_writes.key_count() == 0) return PrintSummary(counts);
+      // The shrinking writes go first, because the others may need the memory that they free.
       absl::Status status = round < kMaxRollbackRoundCount
-                                ? WriteKeys(probe, writer, deletions)
+                                ? WriteKeys(probe, *client, shrinking_writes)
                                 : absl::AbortedError("clients write the selected keys; stop them");
-      if (status.ok()) status = WriteKeys(probe, writer, writes);
+      if (status.ok()) status = WriteKeys(probe, *client, other_writes);
       if (status.ok()) status = ReadFeed(ReadUnixTimeUs() + 1000);
       if (status.ok()) continue;
       return {status.code(),
@@ -98,8 +97,8 @@ class Rollback {
     return ImportSpool::Create([](size_t /*key_count*/) {}, [] { return 0; });
   }
 
-  absl::Status PlanWrites(ImportSpool* deletions, ImportSpool* writes) {
-    const auto add_write = [&](const ImportedKey& key, bool exists) {
+  absl::Status PlanWrites(ImportSpool* shrinking_writes, ImportSpool* other_writes) {
+    const auto add_write = [&](const ImportedKey& key, bool exists, bool shrinks) {
       ++(key.is_absent ? deleted_count_ : exists ? replaced_count_ : recreated_count_);
       if (!flags_.connection.print_json) {
         fmt::print("{{\"key\":{},\"action\":\"{}\"}}\n", FormatJsonBytes(key.key),
@@ -107,7 +106,7 @@ class Rollback {
                    : exists      ? "replace"
                                  : "recreate");
       }
-      ImportSpool* spool = key.is_absent ? deletions : writes;
+      ImportSpool* spool = shrinks ? shrinking_writes : other_writes;
       return spool != nullptr ? spool->AddKey(key) : absl::OkStatus();
     };
     PAIRKV_TRY(PlanRollback(point_.backup.value(), *point_.replay, point_.timestamp,
@@ -115,8 +114,13 @@ class Rollback {
     return CheckResult(std::fflush(stdout), "write", "stdout");
   }
 
-  absl::Status WriteKeys(ClusterProbe& probe, ImportWriter& writer, ImportSpool& spool) {
-    FeedPacer pacer(probe, printer_, std::chrono::seconds(flags_.timeout_s));
+  absl::Status WriteKeys(ClusterProbe& probe, ClientCore& client, ImportSpool& spool) {
+    const Duration timeout = std::chrono::seconds(flags_.timeout_s);
+    const auto write_chunk = [&](const std::vector<ImportedKey>& keys, bool replaces_hashes) {
+      ImportWriter writer(probe.loop(), client, timeout, replaces_hashes);
+      return probe.Await<absl::Status>([&](auto done) { writer.WriteKeys(keys, std::move(done)); });
+    };
+    FeedPacer pacer(probe, printer_, timeout);
     for (size_t key_count = 0; key_count < spool.key_count();) {
       PAIRKV_TRY(pacer.WaitForCapacity());
       if (!pacer.chunk_bytes()) {
@@ -124,8 +128,9 @@ class Rollback {
       }
       PAIRKV_TRY_VALUE(keys, spool.ReadKeys(pacer.chunk_bytes().value_or(kMinRollbackChunkBytes)));
       key_count += keys.size();
-      PAIRKV_TRY(probe.Await<absl::Status>(
-          [&](auto done) { writer.WriteKeys(std::move(keys), std::move(done)); }));
+      absl::Status status = write_chunk(keys, /*replaces_hashes=*/false);
+      if (absl::IsResourceExhausted(status)) status = write_chunk(keys, /*replaces_hashes=*/true);
+      PAIRKV_TRY(status);
       printer_.PrintLineIfDue("wrote {} of {} keys", key_count, spool.key_count());
     }
     return absl::OkStatus();

@@ -39,7 +39,7 @@ void CheckArchive(MemoryBackupStorage& archive) {
   const BackupReader backup = BackupReader::Open(backups, 1).value();
   if (const auto replay = FeedReplay::Create(archive, backup.manifest(), {{""}}); replay.ok()) {
     (*replay)->ReadEvents(UINT64_MAX, [](const FeedEvent&, bool, bool) {}).IgnoreError();
-    PlanRollback(backup, **replay, kArchiveStart + 1, 0, [](const ImportedKey&, bool) {
+    PlanRollback(backup, **replay, kArchiveStart + 1, 0, [](const ImportedKey&, bool, bool) {
       return absl::OkStatus();
     }).IgnoreError();
   }

@@ -168,7 +168,7 @@ TEST_F(FeedReplayTest, RollbackPlanHasExactlyTheDifferences) {
   const KeyLines& current = states_[position_.watermark];
   for (FeedTimestamp target = 51'000; target <= position_.watermark; target += 1000) {
     KeyLines result = current;
-    const auto apply_write = [&](const ImportedKey& key, bool exists) {
+    const auto apply_write = [&](const ImportedKey& key, bool exists, bool shrinks) {
       EXPECT_EQ(exists, current.contains(key.key));
       std::string fields;
       for (const auto& field : key.fields) fields += EncodeToString(field);
@@ -177,6 +177,15 @@ TEST_F(FeedReplayTest, RollbackPlanHasExactlyTheDifferences) {
                           .type = fields.empty() ? ValueType::kString : ValueType::kHash,
                           .expiry_ms = key.expiry_ms,
                           .value = fields.empty() ? key.value : fields});
+      const auto is_persistent_string = [](const std::string& text) {
+        return text.find("\"hash\"") == std::string::npos &&
+               text.find("expires_at_ms") == std::string::npos;
+      };
+      if (key.is_absent || !exists) {
+        EXPECT_EQ(shrinks, key.is_absent);
+      } else if (is_persistent_string(line) && is_persistent_string(current.at(key.key))) {
+        EXPECT_EQ(shrinks, line.size() < current.at(key.key).size());
+      }
       if (key.is_absent) {
         EXPECT_EQ(result.erase(key.key), 1);
       } else {
