@@ -15,7 +15,11 @@ The README and docs/known-issues.md have the effect of each row.
 | W11, 2.4 | A token without an issue time, or first sent before format 5 was active, is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
+| new | The end of an archive's newest segment is damaged, or its oldest segment is deleted: `feed read` without `--after` or `--since` prints less, and exits with 0 | **open**; these look like a torn write and like pruning | None | [feed-archive](feed-archive.md) |
 | | **Refusals and delays** | | | |
+| new | A restore, or an import without the admin's password, outruns the archiver and causes an explicit gap | **open**; a rollback and other imports are paced | None | [feed-archive](feed-archive.md) |
+| new | Disks take 16 ms in an overload: 70% of the trades are on time, against a bound of 90% | **open** | `KeepsTradesOnTimeOnSlowerDisks` | [changed-tests](changed-tests-0.3.md#fourth-review) |
+| new | 1,000 clients open TLS connections to one node at once: that takes 7-8 s, and established clients can have a p99 of 2 s | partly fixed | None | [tls-handshake-storm](bugs/bug-tls-handshake-storm.md) |
 | new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
 | regression | Closed loops that switch clients, and probably those through gateways, saturate the nodes: tails of 1.7-2.1 s | **open** | None | [newest-first](newest-first.md) |
 | new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
@@ -60,6 +64,7 @@ etcd member that is started by hand, is [outside the failure model](../docs/guar
 Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
 3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
+- [A command right after the last refusal was refused too](bugs/bug-command-after-last-refusal.md)
 - [The chart's start hook cancelled a later drain; R3](bugs/bug-start-hook-cancels-drain.md)
 - [3.17: one client could not reach a primary; a small node limited the cluster](zones.md)
 - [2.5: misleading results of failed checks](bugs/bug-2-5-failed-check-results.md)
@@ -253,8 +258,9 @@ None of these has an expected-failure test.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
 - Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
   the port of [one overload workload of 0.2.1](changed-tests-0.3.md#third-review) holds only if a trade takes four times as long as a read, not nine. That breaks the rule for fault tests.
-- On starved cores only: `test_command_limits.py` fails when a node's loop waits 0.3 s for a core and is failed over; `test_a_pipeline_beyond_the_buffers_gets_all_its_replies`
-  got `-TRYAGAIN` once, and `test_stalled_native_clients_stay_within_the_memory_limit` once exceeded its peak. The last two are not traced.
+- On starved cores only: `test_command_limits.py` fails when a node's loop waits 0.3 s for a core and is failed over.
+  `test_stalled_native_clients_stay_within_the_memory_limit` once exceeded its peak, which is not traced.
+- `run_audit.py --initial-binary` with 0.2.1 reports false replays, because `CHECKFAILED` now names its key.
 - The fix for the slowdown after the first compaction was not measured on real processes. `BurstScenario` had one failover under other controller gains.
 - Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
 - None of 3,000 random seeds catches the planted bug `trust_copied_files` any more, and only `CopiedFilesScenario` does. The [review](changed-tests-0.3.md#fourth-review) does not count that as equally strict.

@@ -83,6 +83,9 @@ size_t Session::OnData(std::string_view input) {
   progress_timer_.Defer();
   const size_t input_bytes = input.size();
   if (is_input_finished_) return input_bytes;
+  // A client that has read the last refusal may send again before `progress_timer_` ends the
+  // refusal.
+  if (refused_commands_ && refused_commands_->empty()) AnswerRefusedCommands();
   ConnectionShedder& shedder = pipeline_.shedder();
   const bool is_unprompted = !pipeline_.empty() && IsBetweenRequests();
   shedder.BeginInput(state_);

@@ -252,6 +252,7 @@ def check_archiver_resumes(directory: str, http_port: str) -> None:
                 lambda: is_port_open(port) and no_failure not in fetch_path(port, "/metrics")[1]
             )
             assert fetch_path(port, "/readyz")[0] == 503
+            assert "\npairkv_feed_archive_gaps_total " in fetch_path(port, "/metrics")[1]
             subprocess.run(["mount", "-o", "remount,size=64m", disk], check=True)
             wait_for_position(archive)
     lines = parse_lines(run_pairkv("feed", "read", archive).stdout)

@@ -43,6 +43,8 @@ def test_metrics_are_valid_and_cover_the_alert_rules(shared_cluster, start_gatew
         names |= set(re.findall(r"pairkv_\w+", text))
     # test_security.py covers the metric that needs TLS.
     names.add("pairkv_certificate_expiry_timestamp_seconds")
+    # test_feed.py and test_standby.py cover those of an archiver and a standby.
+    names |= {"pairkv_feed_archive_gaps_total", "pairkv_node_standby_lag_seconds"}
     assert set(re.findall(r"pairkv_\w+", ALERT_RULES.read_text())) <= names
 
 

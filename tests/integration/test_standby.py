@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 import redis
 from backup_support import read_keys, write_sample_keys
-from harness import PAIRKV, Cluster, run_in_background, run_pairkv, wait_until
+from harness import PAIRKV, Cluster, fetch_path, run_in_background, run_pairkv, wait_until
 from test_backup_runbook import DATE, new_cluster, read_procedures  # noqa: F401
 from test_feed import run_archiver, wait_for_position
 from transfer_load import ACCOUNTS, run_transfers
@@ -105,6 +105,12 @@ def test_a_planned_promotion_loses_nothing(
     with run_archiver(cluster, archive):
         cluster.run("backup", "create", "--to", backups)
         standby.run("backup", "restore", "--from", backups, "--standby")
+        wait_until(
+            lambda: any(
+                "\npairkv_node_standby_lag_seconds " in fetch_path(node["http_port"], "/metrics")[1]
+                for node in standby.nodes
+            )
+        )
         cluster.connect().set("key", "last")
         start_time = time.monotonic()
         result = standby.run("standby", "promote", "--archive", archive)
