@@ -1,6 +1,6 @@
 # The feed's archive, and restores to a time
 
-All figures are from a shared 32-core machine with a load average of 5 to 30, and are single runs unless
+Except [on eight nodes](#on-eight-nodes), figures are from a shared 32-core machine with a load average of 5 to 30, and are single runs unless
 stated. One catch-up took 13 s in one run and 46 s in another, so they show orders of magnitude.
 
 ## Problem
@@ -84,11 +84,37 @@ records, and the reader knew only the time of each bucket's last whole record, s
 | A buffer of 192 MB | 4.8 s against 4.7 s |
 | With a full buffer, every node sends whose last reply is being delivered | 7.3 s against 8.0 and 9.2 s, which is within the noise. It is meant for the 46 s run above, which had four times the user time, and for many nodes. Neither is measured |
 
-**300,000 ops/s is not shown.** The most that the free cores could offer was about 55,000 transactions a second,
+On the shared machine, the most that the free cores could offer was about 55,000 transactions a second,
 at which the archiver took 0.51 cores, and the archive's end was 0.36 s old (p99 0.59 s). The best catch-up, of
 103,000 a second, is below the peak's 120,000. One thread receives, merges and encodes, and its profile is flat
 cache misses: 14% in the heap of ready transactions, 13% in copies, 10% in walks over all buffered transactions and
 over 20% in allocations. Next: encode on the writer's thread, and keep a round's records in their reply's buffer.
+
+## On eight nodes
+c1072ba in the [reference run](reference-run.md), on a 32-core machine that ran nothing else. The archiver had two cores and the load 20.
+The virtual CPUs waited 1-10 s for the host in each run. Every audit was exact. **With the feed on, 300,000 ops/s is missed**: the best goodput was 243,000.
+
+`bench/feed_cost.py --rates 200000 450000 --warm-up 5 --duration 8`, three runs:
+
+| Offered ops/s | Feed | Goodput, thousands | Read p50, ms | Trade p50, ms | Trade p99, ms | Node CPU, us | Archive lag p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 200,000 | Off | 200 | 1.5, 1.6, 1.7 | 5.8, 6.2, 5.8 | 13, 14, 17 | 41 | |
+| | On | 200 | 3.6, 3.5, 3.9 | 16, 17, 18 | 48, 43, 46 | 41 | 0.57, 0.54, 0.55 |
+| 450,000 | Off | 222, 205, 195 | 72, 1,180, 1,679 | 893, 1,303, 1,720 | 2,500 | 25, 26, 27 | |
+| | On | 126, 126, 137 | 2,023, 2,073, 1,966 | 2,056, 2,130, 2,007 | 2,500 | 35, 36, 33 | 0.93, 0.87, 0.61 |
+
+A busy node spins, so only the saturated rows show the CPU cost. Their goodput is no capacity, because [calls queued for seconds](newest-first.md#on-eight-nodes).
+One archiver reported a gap 0.6 s after its start. The script had just deleted the previous phase's archive with the feed still on, which is the probable cause.
+
+`bench/feed.py --duration 20 --warm-up 5 --kill-interval 0 --points 3`, one run for each rate, with a backup at 1,000 MB/s for each node halfway through:
+
+| Offered ops/s | Goodput, thousands | Late trades | Trade p50; p99, ms | Archive lag p50; p99; max, s | Archiver: cores; MiB | Archived in 25 s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 300,000 | 243 | 21% | 50; 2,500 | 0.28; 0.63; 0.72 | 0.55; 167 | 2.3 GB |
+| 250,000 | 226 | 12% | 51; 2,500 | 0.28; 0.56; 0.63 | 0.47; 175 | 2.2 GB |
+| 200,000 | 193 | 8.4% | 14; 242 | 0.27; 0.82; 0.95 | 0.39; 201 | 1.9 GB |
+
+Each time, the first backup and the feed equalled the cluster, and assets were conserved at all three points. The nodes were the limit, not the archiver.
 
 ## Faults
 `bench/feed.py --nodes 4 --accounts 100000 --clients 100 --rate 30000 --duration 62 --faults

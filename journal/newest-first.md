@@ -56,6 +56,18 @@ so only the share of the commits that were on time compares. Its lowest value wa
 A scripted bank that saturates its home no longer collapsed in one run with native clients: 17,000, 18,000 and 21,000 operations a second were on time at 22,000, 30,000 and 60,000 offered.
 Votes do not queue apart from requests, as I had guessed, because a node reads its peers' input in full in each iteration. So no second signal was built.
 
+## On eight nodes
+
+The final code in the [reference run](reference-run.md#after-newest-first-admission), for 10 s at each rate, alternately with dc16175. It also has other changes to the data path.
+
+| Offered | Goodput of dc16175, thousands | Of 9acdb3e | Late trades before | After |
+| --- | --- | --- | --- | --- |
+| 300,000 | 202, 141, 163 | 298, 285, 300 | 34, 56, 63% | 1.0, 8.0, 0.004% |
+| 450,000 | 254, 294, 298 | 326, 332, **202** | 45, 41, 43% | 31, 34, 57% |
+
+**At 450,000 offered, the median trade took 0.9-1.7 s in four of six runs**, on a quiet host: the last one above, and all three [with the feed off](feed-archive.md#on-eight-nodes), whose load had 20 cores instead of 22.
+Their goodput was 195,000-222,000. dc16175 had 75-84 ms in its three runs. The rule that a call near its timeout goes first would look like that, but it was not traced.
+
 ## What failed
 
 These were tuned through environment variables, and not committed.

@@ -70,7 +70,7 @@ Each change's own gain is in [client-wakeups](client-wakeups.md), [sync-path](sy
 | 300,000 | 8d9099d | 237, 35, 138 | 676, 61, 418 | 2,500 | 60%, 38%, 99.7% | 130, 191, 71 |
 | | 5755095 | 20, 28, 5.6 | 54, 78, 25 | 1,800-2,500 | 34%, 46%, 29% | 219, 187, 252 |
 
-### Where the time goes
+### The profile of 2d7e2cf
 
 The profile is of 2d7e2cf at 190,000 ops/s, from 3 s of samples on two node cores. The [full-size job](time-breakdown.md) has its own table.
 
@@ -102,9 +102,68 @@ The bound moves the dip and does not remove it, so it stays reverted. My guess, 
 of 0.01% at 300,000. Seven nodes then carry the load and rebuild 4,096 buckets, which probably takes them into that dip; the generators also lagged by 16-124 ms. The kill, which came
 first, cost 16,000-343,000 late trades, and each later fault 181,000-389,000. It was not profiled.
 
-### What stands in the way
+### What stood in the way
 
 1. The dip. It turns a small loss of capacity into a third of the trades, and so decides the result with faults.
 2. User code: 14.7 us for each operation, over 800 functions. A profile-guided build saves 7-13% of it, and fewer events for each trade would save more.
 3. Client datagrams: about 10 us for each operation. None has been removed.
 4. The load generator, which would need most of its 22 cores at 300,000.
+
+## After newest-first admission
+
+8d9099d and 57ce431 ran alternately, three times each. Their virtual CPUs waited for the host for 28, 24 and 4 s, and for 1.7, 1.9 and 1.0 s. Every audit in this section was exact.
+
+| Offered ops/s | Program | Read p50, ms | Trade p50, ms | Trade p99, ms | Late trades, % | Goodput, thousands |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30,000 | 8d9099d | 5.7, 5.7, 5.6 | 9.6, 9.5, 9.4 | 17, 17, 17 | 0 | 30 |
+| | 57ce431 | 0.25, 0.26, 0.28 | 1.1, 1.3, 1.2 | 5.4, 6.5, 6.2 | 0 | 30 |
+| 100,000 | 8d9099d | 8.4, 7.2, 7.1 | 12, 11, 11 | 27, 23, 22 | 0 | 100 |
+| | 57ce431 | 0.64, 0.56, 0.65 | 2.7, 1.9, 2.1 | 19, 4.1, 4.5 | 0 | 100 |
+| 200,000 | 8d9099d | 81, 85, 54 | 244, 249, 180 | 1,900-2,500 | 99.6, 99.3, 88 | 114, 106, 143 |
+| | 57ce431 | 1.5, 1.5, 1.3 | 4.0, 4.0, 4.1 | 7.9, 8.1, 9.2 | 0.0007, 0, 0 | 200 |
+| 250,000 | 8d9099d | 95, 177, 189 | 285, 573, 754 | 2,500 | 77, 100, 100 | 113, 11, 16 |
+| | 57ce431 | 2.4, 2.5, 1.9 | 6.4, 6.5, 6.1 | 18, 31, 16 | 0, 0, 0.0002 | 250 |
+| 300,000 | 8d9099d | 64, 78, 170 | 191, 222, 762 | 2,500 | 64, 87, 99.9 | 161, 148, 50 |
+| | 57ce431 | 10, 6.9, 4.6 | 28, 18, 20 | **2,500, 47, 1,245** | **5.5, 0.15, 4.4** | 288, 299, 293 |
+
+Then dc16175 and 9acdb3e, whose nodes are those of 57ce431, on a new machine. The waits were 169, 3.5 and 0.7 s, and 6.3, 1.4 and 0.8 s, so the host starved the first run of dc16175.
+
+| Offered ops/s | Program | Read p50, ms | Trade p50, ms | Trade p99, ms | Late trades, % | Goodput, thousands |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200,000 | dc16175 | 2.5, 1.8, 1.3 | 7.7, 4.4, 6.2 | 21, 8.8, 15 | 0 | 200 |
+| | 9acdb3e | 1.6, 1.4, 1.6 | 4.6, 6.2, 5.8 | 13, 14, 25 | 0, 0, 0.006 | 200 |
+| 250,000 | dc16175 | 5.4, 3.4, 2.7 | 14, 8.2, 7.6 | 218, 16, 23 | 1.5, 0, 0.0006 | 247, 250, 250 |
+| | 9acdb3e | 2.2, 2.2, 1.8 | 5.5, 9.2, 5.4 | 11, **174**, 11 | 0, **2.5**, 0 | 250, 247, 250 |
+| 300,000 | dc16175 | 25, 172, 31 | 56, 221, 307 | 2,500 | 34, 56, 63 | 202, 141, 163 |
+| | 9acdb3e | 8.5, 8.7, 4.5 | 23, 23, 16 | 103, 1,761, 44 | 1.0, 8.0, 0.004 | 298, 285, 300 |
+| 450,000 | dc16175 | 37, 30, 31 | 75, 79, 84 | 2,500 | 45, 41, 43 | 254, 294, 298 |
+| | 9acdb3e | 23, 21, **1,393** | 58, 68, **1,425** | 2,500 | 31, 34, 57 | 326, 332, **202** |
+
+The dip at 300,000 is gone. **The goal of a p99 of 10 ms at that rate is missed**: the best of six runs had 44 ms, and the limit held at 200,000 on only one of the two machines.
+
+### Where the time goes
+
+User and kernel time are the run's CPU time for each operation, split by 4 s of `/proc/stat`. The shares of system calls are from 2 s of samples on two node cores at 450,000 offered.
+
+| | Limit | dc16175 | 9acdb3e |
+| --- | --- | --- | --- |
+| Node CPU for each operation at 450,000 offered, us | 12; the goal allows 27 | 32, 27, 27 | 25, 24, 26 |
+| Of that, user | | 22, 19, 18 | 18, 17, 19 |
+| Of that, kernel | | 9.3, 8.4, 8.6 | 6.5, 7.0, 7.0 |
+| User + kernel at 300,000 offered, us | | 20+9, 21+9, 19+10 | 19+9, 18+9, 17+11 |
+| `sendmmsg`, % of a core | | 13, 14, 14 | 7.9, 12, 7.7 |
+| `recvmmsg` | | 7.4, 8.7, 8.3 | 8.1, 8.1, 8.2 |
+| `sendto` and `recvfrom` | | 4.1, 4.7, 5.2 | 4.7, 7.2, 5.1 |
+| Writing files | | 1.5, 1.1, 1.8 | 1.5, 1.3, 1.7 |
+| A read at 200,000, p50 | 0.12 ms | 1.3-2.5 ms | 1.4-1.6 ms |
+| A trade at 200,000, p50; p99 | 0.8 ms | 4.4-7.7; 8.8-21 ms | 4.6-6.2; 13-25 ms |
+| The load's 22 cores at 300,000, % busy | | 85, 91, 91 | 81, 82, 79 |
+
+### What stands in the way
+
+1. No slack. An operation costs 27-28 us at 300,000 ops/s, which is all of the eight cores, and gets cheaper only through longer queues and larger batches.
+2. User code is 61-73% of a saturated core. [Removing outcomes, stored results and undo records](event-costs.md#what-stands-in-the-way) would leave 80% of it.
+3. The kernel's 7-11 us are mostly datagrams. [Fewer of them cost latency](client-datagrams.md#what-stands-in-the-way).
+4. [A queue of over a second](newest-first.md#on-eight-nodes) in some runs at 450,000 offered. It is not traced.
+5. With faults, [the survivors' spare capacity](busy-failover.md#what-stands-in-the-way): seven nodes must carry the load and the repair.
+6. The [feed](feed-archive.md#on-eight-nodes), when it is on, adds 6-10 us to an operation at saturation.
