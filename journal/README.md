@@ -16,6 +16,18 @@ the present.
 - [changed-tests-0.3](changed-tests-0.3.md): a model-labelled review of the tests and promises that changed after 0.2.1
 - [documented-limits](documented-limits.md): what became of the limits and contradictions that 0.2.0 documented
 - [reproduction-runs](reproduction-runs.md): the scripts that showed the bugs of 0.2.0, run against the fixes
+- [half-applied-trade-checks](half-applied-trade-checks.md): the half-applied transaction of 0.1.0 to 0.1.3, and why no check found it
+- [update-changed-type](update-changed-type.md): `Update` overwrote a key that had become a hash
+- [finished-lock-owners](finished-lock-owners.md): a conflict with a transaction that had returned
+- [copied-cluster](copied-cluster.md): a copy of a cluster reached the original
+- [copied-directories](copied-directories.md): commands on a copied directory stopped the original
+- [unsafe-defaults](unsafe-defaults.md): host labels, `wait-balanced`, a clock step, and the stale read of 0.1.0
+- [slow-etcd](slow-etcd.md): a large log, a slow etcd and its lost errors
+- [bugs-simulator](bugs/bugs-simulator.md): those that the simulator found
+- [bugs-chaos](bugs/bugs-chaos.md): those that `pairkv chaos` found
+- [bugs-transactions](bugs/bugs-transactions.md): those in the store and the transaction layer
+- [bugs-controller](bugs/bugs-controller.md): those in the controller
+- [bugs-resp](bugs/bugs-resp.md): those in the RESP front end
 
 ## Replication and failover
 
@@ -181,21 +193,6 @@ the present.
 - [real-machine-faults](real-machine-faults.md): power loss and partitions on separate machines
 - [benchmark-method](benchmark-method.md): how the benchmark avoids flattering figures
 - [latency-model](latency-model.md): the full-size run in the simulator
-
-## Bugs
-
-- [half-applied-trade-checks](half-applied-trade-checks.md): the half-applied transaction of 0.1.0 to 0.1.3, and why no check found it
-- [update-changed-type](update-changed-type.md): `Update` overwrote a key that had become a hash
-- [finished-lock-owners](finished-lock-owners.md): a conflict with a transaction that had returned
-- [copied-cluster](copied-cluster.md): a copy of a cluster reached the original
-- [copied-directories](copied-directories.md): commands on a copied directory stopped the original
-- [unsafe-defaults](unsafe-defaults.md): host labels, `wait-balanced`, a clock step, and the stale read of 0.1.0
-- [slow-etcd](slow-etcd.md): a large log, a slow etcd and its lost errors
-- [bugs-simulator](bugs/bugs-simulator.md): those that the simulator found
-- [bugs-chaos](bugs/bugs-chaos.md): those that `pairkv chaos` found
-- [bugs-transactions](bugs/bugs-transactions.md): those in the store and the transaction layer
-- [bugs-controller](bugs/bugs-controller.md): those in the controller
-- [bugs-resp](bugs/bugs-resp.md): those in the RESP front end
 
 ## Removed paths
 

@@ -20,6 +20,8 @@ The README and docs/known-issues.md have the effect of each row.
 | new | A restore, or an import without the admin's password, outruns the archiver and causes an explicit gap | **open**; a rollback and other imports are paced | None | [feed-archive](feed-archive.md) |
 | new | Disks take 16 ms in an overload: 70% of the trades are on time, against a bound of 90% | **open** | `KeepsTradesOnTimeOnSlowerDisks` | [changed-tests](changed-tests-0.3.md#fourth-review) |
 | new | 1,000 clients open TLS connections to one node at once: that takes 7-8 s, and established clients can have a p99 of 2 s | partly fixed | None | [tls-handshake-storm](bugs/bug-tls-handshake-storm.md) |
+| regression | 450,000 ops/s are offered: in 4 of 6 runs the goodput was only 195,000-222,000, against 326,000-332,000 in the others and 254,000-298,000 at dc16175 | **open**, not traced | None | [reference-run](reference-run.md) |
+| new | The feed is on: the nodes carry 226,000-243,000 ops/s instead of about 300,000, and a trade's p99 at 200,000 triples | **open** | None | [feed-archive](feed-archive.md) |
 | new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
 | regression | Closed loops that switch clients, and probably those through gateways, saturate the nodes: tails of 1.7-2.1 s | **open** | None | [newest-first](newest-first.md) |
 | new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
