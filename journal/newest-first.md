@@ -68,6 +68,28 @@ The final code in the [reference run](reference-run.md#after-newest-first-admiss
 **At 450,000 offered, the median trade took 0.9-1.7 s in four of six runs**, on a quiet host: the last one above, and all three [with the feed off](feed-archive.md#on-eight-nodes), whose load had 20 cores instead of 22.
 Their goodput was 195,000-222,000. dc16175 had 75-84 ms in its three runs. The rule that a call near its timeout goes first would look like that, but it was not traced.
 
+`bench/overload.py --capacity 300000` with 3175fe4 and 1,000 clients, three runs. The virtual CPUs waited 159, 2.8 and 3.4 s, so the host starved the first. No older program ran beside it, and none of this was traced.
+Every audit was exact, and only the kill caused a failover. Goodput is in percent of the capacity, for each of six seconds.
+
+| Load | Single keys | Trades | Refusals over 20 ms, %: all; from 2 s | Late trades afterwards | Generator lag p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1.5x | 90 85 91 93 93 93 | 38 56 84 87 84 77 | 32; 1.0 | 305 in 0.3 s | 25 |
+| | 127 125 119 114 105 100 | 109 106 105 89 102 77 | 31; 12 | 474 in 0.3 s | 2 |
+| | 117 115 108 104 112 105 | 99 103 96 99 111 94 | 19; 6.1 | 320 in 0.2 s | 2 |
+| 3x | 26 24 51 76 89 94 | 7 4 43 67 82 79 | 21; 3.6 | 690 in 0.3 s | 1,098 |
+| | 56 73 92 107 106 103 | 16 56 82 107 103 97 | 18; 0.8 | 679 in 0.4 s | 204 |
+| | 48 71 102 99 104 105 | 12 19 56 53 55 73 | 20; 4.6 | 725 in 0.3 s | 297 |
+| 3x with a kill | 79 87 79 85 90 88 | 37 69 59 75 86 86 | 16; 1.1 | 498 in 0.6 s | 75 |
+| | 59 81 69 85 80 85 | 18 67 50 77 76 85 | 16; 0.7 | 763 in 0.7 s | 180 |
+| | 57 81 61 77 84 79 | 12 43 43 70 80 74 | 16; 1.5 | 816 in 0.5 s | 264 |
+| 10x | 13 2 2 3 4 2 | 4 0 2 2 3 1 | 53; 49 | 58,439 in all 3 s | 5,308 |
+| | 24 3 5 7 9 9 | 8 1 3 4 7 7 | 49; 43 | 44,148 in all 3 s | 4,014 |
+| | 27 2 2 3 5 7 | 13 0 1 3 4 5 | 51; 45 | 48,692 in all 3 s | 6,193 |
+
+**At 10x the goodput collapses.** The generator, which contains the clients, was then seconds behind its schedule, so the run does not show what the nodes could carry. Its lag exceeds the 100 ms of a late trade in five of the six 3x runs too.
+
+At 210,000 ops/s, a cold start made 18,689, 22,390 and 18,071 trades late, over 1.5, 3.6 and 1.5 s. A reset of about 8,000 connections made 23,269, 24,080 and 25,080 late, over 3.0, 1.3 and 1.7 s.
+
 ## What failed
 
 These were tuned through environment variables, and not committed.

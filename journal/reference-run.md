@@ -141,6 +141,18 @@ Then dc16175 and 9acdb3e, whose nodes are those of 57ce431, on a new machine. Th
 
 The dip at 300,000 is gone. **The goal of a p99 of 10 ms at that rate is missed**: the best of six runs had 44 ms, and the limit held at 200,000 on only one of the two machines.
 
+### Four faults at 100,000 ops/s
+
+`bench/reference.py --rates 100000 --duration 60 --faults kill,pause,partition,empty-disk`, alternately. The host starved the first pair: the waits were 513, 2.6 and 7.3 s for dc16175, and 159, 2.8 and 3.4 s
+for 3175fe4, whose waits include an overload run. The columns of the faults count late trades. **The goal of 0.01% is missed**, even at a third of its rate. [Higher rates](busy-failover.md#results) were not run again.
+
+| Program | Late trades, % | Trade p99, ms | Kill | Pause | Partition | Empty disk |
+| --- | --- | --- | --- | --- | --- | --- |
+| dc16175 | 1.36, 0.42, 0.13 | 120, 52, 39 | 890, 109, 68 | 4,618, 1,068, 974 | 5,459, 353, 340 | 5,329, 106, 163 |
+| 3175fe4 | 0.16, 0.065, 0.10 | 45, 39, 31 | 1,360, 11, 4 | 385, 291, 312 | 206, 96, 211 | 9, **387, 692** |
+
+The ranges of the totals overlap. A pause costs a third as much, but an empty disk cost more in both quiet pairs. In 3175fe4, all late trades of the last three faults came in the first 0.3 s.
+
 ### Where the time goes
 
 User and kernel time are the run's CPU time for each operation, split by 4 s of `/proc/stat`. The shares of system calls are from 2 s of samples on two node cores at 450,000 offered.
