@@ -22,12 +22,13 @@ The README and docs/known-issues.md have the effect of each row.
 | new | 1,000 clients open TLS connections to one node at once: that takes 7-8 s, and established clients can have a p99 of 2 s | partly fixed | None | [tls-handshake-storm](bugs/bug-tls-handshake-storm.md) |
 | regression | 450,000 ops/s are offered: in 4 of 6 runs the goodput was only 195,000-222,000, against 326,000-332,000 in the others and 254,000-298,000 at dc16175 | **open**, not traced | None | [reference-run](reference-run.md) |
 | new | The feed is on: the nodes carry 226,000-243,000 ops/s instead of about 300,000, and a trade's p99 at 200,000 triples | **open** | None | [feed-archive](feed-archive.md) |
+| new | With 1,000 clients, ten times the capacity leaves 0-9% of the goodput after a second, although the generator also lagged by 4-6 s; a cold start or a reset makes 18,000-25,000 trades late | **open**, not traced | None | [newest-first](newest-first.md) |
 | new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
 | regression | Closed loops that switch clients, and probably those through gateways, saturate the nodes: tails of 1.7-2.1 s | **open** | None | [newest-first](newest-first.md) |
 | new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | Scripts on one hot key commit 95-324 times instead of 470, with timeouts, when the clients' poll timing shifts | **open**; the scenario's one seed misses it | None | [busy-failover](busy-failover.md) |
 | new | A gateway's cores are saturated by connections in the default ordering: at 3x the goodput is 75% with 40 connections, and about 0 with ten or through exhausted pools | partly fixed | None | [gateway-overload](gateway-overload.md) |
-| new | A fault hits eight busy nodes: 1.1-1.6% late at 150,000 ops/s, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
+| new | A fault hits eight busy nodes: 0.07-0.16% late at 100,000 ops/s, 1.1-1.6% at 150,000, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
 | new | A rolling restart of six nodes takes 23-27 s, and made 68 trades late in one of three runs; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
@@ -266,6 +267,7 @@ None of these has an expected-failure test.
 - The fix for the slowdown after the first compaction was not measured on real processes. `BurstScenario` had one failover under other controller gains.
 - Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
 - None of 3,000 random seeds catches the planted bug `trust_copied_files` any more, and only `CopiedFilesScenario` does. The [review](changed-tests-0.3.md#fourth-review) does not count that as equally strict.
+- In `feed_cost.py`, one archiver reported a gap, probably because that script had deleted the previous archive. That is not confirmed.
 - The simulator's pending datagrams share one buffer, so ASan cannot see a read past the end of one.
 - `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
