@@ -268,6 +268,10 @@ None of these has an expected-failure test.
 - Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
 - None of 3,000 random seeds catches the planted bug `trust_copied_files` any more, and only `CopiedFilesScenario` does. The [review](changed-tests-0.3.md#fourth-review) does not count that as equally strict.
 - In `feed_cost.py`, one archiver reported a gap, probably because that script had deleted the previous archive. That is not confirmed.
+- A further independent review found three more ports of 0.2.1's overload tests looser than their originals. Most start with 500 ms of light load. Those of
+  `AdmitsTheCallsOfOneTradeTogether` and `SmallClientsDoNotRaiseEachOthersLatencyLimit` have 20% trades instead of only trades. That of
+  `ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut` queues 107 ms instead of 150; 2,100 callers would match. All must be restored.
+- These entries in `bugs/` name deleted tests: w6-down-taken-for-lost, x20-intact-copy-waits, block-resent-in-part, resent-block-loses-watch and views-reserve-a-hot-key.
 - The simulator's pending datagrams share one buffer, so ASan cannot see a read past the end of one.
 - `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
