@@ -16,26 +16,15 @@ constexpr size_t kIdlePollsPerSeek = 100;
 
 }  // namespace
 
-absl::StatusOr<ArchiveExtent> ReadArchiveExtent(BackupStorage& storage) {
-  PAIRKV_TRY_VALUE(segments, ListSegments(storage));
-  for (auto segment = segments.rbegin(); segment != segments.rend(); ++segment) {
-    PAIRKV_TRY_VALUE(last, SegmentReader(storage, segment->first).FindLastHeader(segment->second));
-    if (!last) continue;
-    ArchiveExtent extent{last->header.cluster_id, segments.begin()->first,
-                         segments.rbegin()->first};
-    if (segment == segments.rbegin()) extent.end = std::max(extent.end, last->header.start);
-    for (const auto& [start, byte_count] : segments) extent.stored_bytes += byte_count;
-    return extent;
-  }
-  return absl::NotFoundError(
-      fmt::format("{} has no feed archive; `pairkv feed archive` writes one", storage.GetPath()));
-}
-
+// The first segment after a lost end continues from an earlier position, and has the transactions
+// of the lost range at later timestamps. So it is no start for a replay that ends before it.
 absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
-                                                             CutVersions cut) {
+                                                             CutVersions cut, FeedTimestamp until) {
   PAIRKV_TRY_VALUE(segments, ListSegments(storage));
   std::vector<FeedTimestamp> starts;
-  for (const auto& [start, byte_count] : segments) starts.push_back(start);
+  for (const auto& [start, byte_count] : segments) {
+    if (start <= until) starts.push_back(start);
+  }
   std::optional<FeedTimestamp> replay_start;
   for (size_t low = 0, high = starts.size(); low < high;) {
     const size_t middle = low + (high - low) / 2;
@@ -93,8 +82,13 @@ absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::FindAdjace
 
 // The listing precedes the reads, so whatever has a successor in it is no longer being written.
 absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::SeekBlock() {
+  PAIRKV_TRY_VALUE(record, ReadExtentRecord(storage_));
   PAIRKV_TRY_VALUE(segments, ListSegments(storage_));
-  if (segments.empty()) return std::nullopt;
+  const auto report_end = [&]() -> absl::StatusOr<std::optional<Location>> {
+    PAIRKV_TRY(CheckEnd(record, segments));
+    return std::nullopt;
+  };
+  if (segments.empty()) return report_end();
   const auto successor = segments.upper_bound(position_);
   if (successor == segments.begin()) return SkipRange(0, successor->first);
   const bool is_newest = successor == segments.end();
@@ -104,7 +98,7 @@ absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::SeekBlock(
   std::optional<Location> location;
   for (uint64_t offset = 0;;) {
     PAIRKV_TRY_VALUE(block, reader.FindHeader(offset, byte_count));
-    if (!block && is_newest) return std::nullopt;
+    if (!block && is_newest) return report_end();
     if (location) return location;
     if (!block) return SkipRange(segment, segment_end);
     const BlockHeader& header = block->header;
@@ -112,6 +106,17 @@ absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::SeekBlock(
     if (header.end > position_) location = {segment, *block};
     offset = block->GetEndOffset();
   }
+}
+
+absl::Status ArchiveReader::CheckEnd(const std::optional<ExtentRecord>& record,
+                                     const SegmentSizes& segments) {
+  if (record) {
+    if (position_ >= record->range.end) return absl::OkStatus();
+    return SkipRange(segments.empty() ? 0 : segments.rbegin()->first, record->range.end);
+  }
+  PAIRKV_TRY_VALUE(later_record, ReadExtentRecord(storage_));  // The archive may be new.
+  return later_record || segments.empty() ? absl::OkStatus()
+                                          : MakeUnknownEndError(storage_, position_);
 }
 
 absl::Status ArchiveReader::VisitBlock(const Location& location, FeedTimestamp until,
@@ -145,13 +150,19 @@ absl::Status ArchiveReader::VisitBlock(const Location& location, FeedTimestamp u
 }
 
 absl::Status ArchiveReader::SkipRange(FeedTimestamp segment, FeedTimestamp end) {
-  PAIRKV_TRY_VALUE(segments, ListSegments(storage_));
+  PAIRKV_TRY_VALUE(extent, ReadArchiveExtent(storage_));
+  const FeedTimestamp start = position_;
+  const bool is_pruned = start < extent.start;
+  position_ = is_pruned ? std::min(end, extent.start) : end;
   const std::string range =
-      fmt::format("from {} to {}", FormatFeedTime(position_), FormatFeedTime(end));
-  position_ = end;
-  if (!segments.empty() && segments.begin()->first >= end) {
+      fmt::format("from {} to {}", FormatFeedTime(start), FormatFeedTime(position_));
+  if (is_pruned) {
     return absl::OutOfRangeError(
         fmt::format("{} starts later, and lacks the feed {}", storage_.GetPath(), range));
+  }
+  if (segment == 0) {
+    return absl::DataLossError(fmt::format("the feed {} is lost: its segments are missing from {}",
+                                           range, storage_.GetPath()));
   }
   return absl::DataLossError(
       fmt::format("the feed {} is lost: {}/{} is damaged, or the next segment is missing", range,

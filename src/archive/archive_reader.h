@@ -6,25 +6,14 @@
 #include <string>
 
 #include "absl/functional/function_ref.h"
-#include "archive/segment_reader.h"
+#include "archive/archive_extent.h"
 
 namespace pairkv {
 
-// An archive has the events with a timestamp above `start`, up to `end`.
-struct ArchiveExtent {
-  ClusterId cluster_id = 0;
-  FeedTimestamp start = 0;
-  FeedTimestamp end = 0;
-  uint64_t stored_bytes = 0;
-};
-
-// Fails with absl::StatusCode::kNotFound for an archive without a block.
-absl::StatusOr<ArchiveExtent> ReadArchiveExtent(BackupStorage& storage);
-
 // Returns a timestamp up to which the backup with `cut` has every event, at most one segment before
-// the last such timestamp. Returns nullopt if the archive starts too late.
+// the last such timestamp up to `until`. Returns nullopt if the archive starts too late.
 absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
-                                                             CutVersions cut);
+                                                             CutVersions cut, FeedTimestamp until);
 
 class ArchiveReader {
  public:
@@ -43,7 +32,8 @@ class ArchiveReader {
   // Visits the events after position(), up to `until` or the end of the archive, and stops at the
   // first failure of `visit`. For a range that is damaged it fails with
   // absl::StatusCode::kDataLoss, and for one that is pruned with kOutOfRange. The next call
-  // continues after that range.
+  // continues after that range. Without an ExtentRecord it fails at the end, with
+  // kFailedPrecondition.
   absl::Status ReadEvents(FeedTimestamp until, EventVisitor visit);
   // As ReadEvents, for a caller that polls. Most calls do not list the directory, so it may return
   // before the end of the archive.
@@ -58,8 +48,11 @@ class ArchiveReader {
   // These two return the synced block with `start` <= position() < `end`.
   absl::StatusOr<std::optional<Location>> FindAdjacentBlock();
   absl::StatusOr<std::optional<Location>> SeekBlock();
+  // Fails if the archive should have a block after position(). `record` is from before the search.
+  absl::Status CheckEnd(const std::optional<ExtentRecord>& record, const SegmentSizes& segments);
   absl::Status VisitBlock(const Location& location, FeedTimestamp until, EventVisitor visit);
-  // Advances to `end`, and returns the error for that range of `segment`.
+  // Advances to `end`, or to the archive's start if that is earlier, and returns the error for that
+  // range. `segment` is the one that should have it, or 0 if none is left.
   absl::Status SkipRange(FeedTimestamp segment, FeedTimestamp end);
 
   BackupStorage& storage_;

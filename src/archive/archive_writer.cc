@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "archive/archive_reader.h"
 #include "backup/backup_reader.h"
 #include "cluster/status_macros.h"
 #include "common/check.h"
@@ -32,52 +31,77 @@ absl::StatusOr<ArchiveWriter> ArchiveWriter::Open(BackupStorage& storage, Cluste
                     storage.GetPath(), extent->cluster_id, cluster_id));
   }
   ArchiveWriter writer(storage, cluster_id, limits);
-  PAIRKV_TRY_VALUE(listed, ListSegments(storage));
-  SegmentSizes& segments = writer.segments_ = std::move(listed);
-  if (segments.empty()) return writer;
-  // A killed archiver may have left its last block in the page cache.
-  const FeedTimestamp newest = segments.rbegin()->first;
-  PAIRKV_TRY(storage.SyncFile(FormatArchiveFileName(newest)));
-  PAIRKV_TRY_VALUE(has_block, writer.RecoverPosition(newest, UINT64_MAX));
-  if (!has_block && segments.size() == 1) {
-    segments.clear();
-    PAIRKV_TRY(storage.RemoveFile(FormatArchiveFileName(newest)));
-    return writer;
-  }
-  if (!has_block)
-    PAIRKV_TRY(writer.RecoverPosition(std::next(segments.rbegin())->first, newest).status());
-  // It shows readers the last block, if that has no seal.
-  PAIRKV_TRY(writer.StartSegment(writer.position_.watermark));
+  if (extent.ok()) PAIRKV_TRY(writer.Recover(*extent));
   return writer;
 }
 
-absl::StatusOr<bool> ArchiveWriter::RecoverPosition(FeedTimestamp segment, FeedTimestamp max_end) {
+absl::Status ArchiveWriter::Recover(const ArchiveExtent& extent) {
+  PAIRKV_TRY_VALUE(listed, ListSegments(*storage_));
+  segments_ = std::move(listed);
+  PAIRKV_TRY_VALUE(record, ReadExtentRecord(*storage_));
+  if (record) recorded_range_ = record->range;
+  start_ = extent.start;
+  // A killed archiver may have left its last block and its record in the page cache.
+  if (record) PAIRKV_TRY(storage_->SyncFile(kExtentFileName));
+  if (!segments_.empty()) {
+    PAIRKV_TRY(storage_->SyncFile(FormatArchiveFileName(segments_.rbegin()->first)));
+  }
+  FeedTimestamp max_end = UINT64_MAX;
+  for (auto segment = segments_.rbegin(); segment != segments_.rend() && position_.watermark == 0;
+       ++segment) {
+    PAIRKV_TRY(RecoverPosition(segment->first, std::exchange(max_end, segment->first)));
+  }
+  const FeedTimestamp intact_end = std::max(position_.watermark, start_);
+  if (intact_end < extent.end) return ContinueAfterLoss({intact_end, extent.end});
+  if (position_.watermark < intact_end) {  // The first block was never synced.
+    position_ = {};
+    for (const auto& [start, byte_count] : std::exchange(segments_, {})) {
+      PAIRKV_TRY(storage_->RemoveFile(FormatArchiveFileName(start)));
+    }
+    return absl::OkStatus();
+  }
+  // It shows readers the last block, if that has no seal.
+  PAIRKV_TRY(StartSegment(position_.watermark));
+  return RecordExtent(position_.watermark);
+}
+
+absl::Status ArchiveWriter::RecoverPosition(FeedTimestamp segment, FeedTimestamp max_end) {
   const SegmentReader reader(*storage_, segment);
   FeedTimestamp end = segment;
-  FeedTimestamp synced_end = max_end == UINT64_MAX ? segment : max_end;
-  for (uint64_t offset = 0; end < max_end;) {
+  for (uint64_t offset = 0;;) {
     PAIRKV_TRY_VALUE(block, reader.FindHeader(offset, segments_[segment]));
-    if (!block) break;
+    if (!block || block->header.start != end || block->header.end > max_end) break;
     offset = block->GetEndOffset();
-    synced_end = std::max(synced_end, block->header.start);
-    if (block->header.is_seal() || block->header.start != end) continue;
+    if (block->header.is_seal()) continue;
     PAIRKV_TRY_VALUE(bytes, reader.ReadPayload(*block));
     BlockPayload payload;
-    if (!bytes || !Decode(*bytes, payload)) continue;
+    if (!bytes || !Decode(*bytes, payload)) break;
     if ((end == segment && !ApplyPositionDelta(payload.start_position, position_)) ||
         !ApplyPositionDelta(payload.end_position, position_) ||
         position_.watermark != block->header.end) {
-      synced_end = UINT64_MAX;
+      position_ = {};
       break;
     }
     end = block->header.end;
     gap_end_ms_ = payload.gap_end_ms;
   }
-  if (end >= synced_end && end <= max_end) return end > segment;
-  return absl::DataLossError(
-      fmt::format("{}/{} is damaged, so the archive cannot be continued; archive into a new "
-                  "directory, and then take a backup",
-                  storage_->GetPath(), FormatArchiveFileName(segment)));
+  return absl::OkStatus();
+}
+
+// From the last intact position, the nodes send again what they still have, and report the rest as
+// gaps. A reader that has seen the lost range could so get a transaction twice. Hence one more
+// timestamp stays without a block, and that reader reports a loss too.
+absl::Status ArchiveWriter::ContinueAfterLoss(FeedRange lost_range) {
+  if (lost_range.end > INT64_MAX) {
+    return absl::DataLossError(fmt::format("{} is damaged, and its end {} is no timestamp",
+                                           storage_->GetPath(), lost_range.end));
+  }
+  lost_range_ = lost_range;
+  position_.cluster_id = cluster_id_;
+  position_.watermark = lost_range.end + 1;
+  NewBlock block{position_.watermark, position_};
+  ++block.position.watermark;
+  return AppendBlock(block);
 }
 
 uint64_t ArchiveWriter::GetStoredBytes() const {
@@ -87,6 +111,25 @@ uint64_t ArchiveWriter::GetStoredBytes() const {
 }
 
 absl::Status ArchiveWriter::AppendBlock(const NewBlock& block) {
+  if (position_.watermark == 0) {
+    start_ = block.start;
+    PAIRKV_TRY(RecordExtent(start_));
+  }
+  // An earlier call may have failed after the block's sync.
+  if (position_.watermark != block.position.watermark) PAIRKV_TRY(WriteBlock(block));
+  if (block_count_ == 0) PAIRKV_TRY(StartSegment(position_.watermark));  // Instead of the seal.
+  return RecordExtent(position_.watermark);
+}
+
+absl::Status ArchiveWriter::RecordExtent(FeedTimestamp end) {
+  const FeedRange range{start_, end};
+  if (range == recorded_range_) return absl::OkStatus();
+  PAIRKV_TRY(WriteExtentRecord(*storage_, {cluster_id_, range}));
+  recorded_range_ = range;
+  return absl::OkStatus();
+}
+
+absl::Status ArchiveWriter::WriteBlock(const NewBlock& block) {
   const FeedTimestamp end = block.position.watermark;
   PAIRKV_CHECK(
       (position_.watermark == 0 || block.start == position_.watermark) && block.start < end,
@@ -116,11 +159,7 @@ absl::Status ArchiveWriter::AppendBlock(const NewBlock& block) {
   }
   position_ = block.position;
   gap_end_ms_ = gap_end_ms;
-  if (WriteAndSync({cluster_id_, end, end}, {}, {}).ok()) {
-    block_count_ = block_count + 1;
-  } else {
-    StartSegment(end).IgnoreError();  // It has the effect of a seal.
-  }
+  if (WriteAndSync({cluster_id_, end, end}, {}, {}).ok()) block_count_ = block_count + 1;
   return absl::OkStatus();
 }
 
@@ -136,6 +175,11 @@ absl::Status ArchiveWriter::WriteAndSync(BlockHeader header, std::string_view po
   PAIRKV_TRY(storage_->AppendBytes(name, EncodeBlockHeader(header, byte_count).append(positions)));
   PAIRKV_TRY(storage_->AppendBytes(name, events));
   PAIRKV_TRY(storage_->SyncFile(name));
+  PAIRKV_TRY_VALUE(stored, SegmentReader(*storage_, segment).ReadHeader(byte_count));
+  if (!stored) {
+    return absl::DataLossError(
+        fmt::format("another program has changed or deleted {}/{}", storage_->GetPath(), name));
+  }
   byte_count += kBlockHeaderBytes + header.payload_bytes;
   return absl::OkStatus();
 }
@@ -151,7 +195,16 @@ absl::Status ArchiveWriter::StartSegment(FeedTimestamp start) {
 
 // The newest segment may be empty, and the one before it then has the position.
 absl::Status ArchiveWriter::PruneSegments(FeedTimestamp timestamp) {
-  while (segments_.size() > 2 && std::next(segments_.begin())->first <= timestamp) {
+  auto first_kept = segments_.begin();
+  for (size_t kept_count = segments_.size();
+       kept_count > 2 && std::next(first_kept)->first <= timestamp; --kept_count) {
+    ++first_kept;
+  }
+  if (first_kept == segments_.begin()) return absl::OkStatus();
+  start_ = std::max(start_, first_kept->first);
+  // On a full disk only the deletion makes room. Readers then report a loss until the next block.
+  RecordExtent(std::max(start_, recorded_range_.end)).IgnoreError();
+  while (segments_.begin() != first_kept) {
     PAIRKV_TRY(storage_->RemoveFile(FormatArchiveFileName(segments_.begin()->first)));
     segments_.erase(segments_.begin());
   }

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "archive/segment_reader.h"
+#include "archive/archive_extent.h"
 
 namespace pairkv {
 
@@ -25,13 +25,16 @@ struct NewBlock {
 class ArchiveWriter {
  public:
   // Makes the existing blocks durable. Fails if `storage`, which outlives the writer, has backups
-  // or the feed of another cluster.
+  // or the feed of another cluster. If the archive's end is damaged, it continues from the last
+  // intact position, after a range that every reader reports as lost.
   static absl::StatusOr<ArchiveWriter> Open(BackupStorage& storage, ClusterId cluster_id,
                                             SegmentLimits limits = {});
 
   // After the last durable block. Its cluster is 0 for an empty archive.
   const FeedPosition& position() const { return position_; }
-  FeedTimestamp GetStart() const { return segments_.empty() ? 0 : segments_.begin()->first; }
+  FeedTimestamp start() const { return start_; }
+  // What Open has found to be damaged at the archive's end.
+  const std::optional<FeedRange>& lost_range() const { return lost_range_; }
   uint64_t GetStoredBytes() const;
 
   // Writes and syncs `block`. After a failure the caller may repeat the call.
@@ -43,8 +46,12 @@ class ArchiveWriter {
   ArchiveWriter(BackupStorage& storage, ClusterId cluster_id, SegmentLimits limits)
       : storage_(&storage), cluster_id_(cluster_id), limits_(limits) {}
 
-  // Sets `position_` from the blocks of `segment` up to `max_end`. Returns false if it has none.
-  absl::StatusOr<bool> RecoverPosition(FeedTimestamp segment, FeedTimestamp max_end);
+  absl::Status Recover(const ArchiveExtent& extent);
+  // Sets `position_` from the blocks of `segment` up to `max_end` or the first damaged one.
+  absl::Status RecoverPosition(FeedTimestamp segment, FeedTimestamp max_end);
+  absl::Status ContinueAfterLoss(FeedRange lost_range);
+  absl::Status WriteBlock(const NewBlock& block);
+  absl::Status RecordExtent(FeedTimestamp end);
   absl::Status StartSegment(FeedTimestamp start);
   // The payload is the concatenation of the last two arguments.
   absl::Status WriteAndSync(BlockHeader header, std::string_view positions,
@@ -54,7 +61,10 @@ class ArchiveWriter {
   ClusterId cluster_id_;
   SegmentLimits limits_;
   SegmentSizes segments_;
+  FeedTimestamp start_ = 0;
+  FeedRange recorded_range_;  // The file has at least this start and this end.
   FeedPosition position_;
+  std::optional<FeedRange> lost_range_;
   uint64_t gap_end_ms_ = 0;  // As in BlockPayload.
   // Of the newest segment. 0 if that may have a torn tail, so that the next block starts a new one.
   size_t block_count_ = 0;

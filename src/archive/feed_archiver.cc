@@ -31,6 +31,13 @@ FeedArchiver::FeedArchiver(Runtime& runtime, ArchiverOptions options, ArchiveWri
       writer_(std::move(writer)),
       reader_(runtime, SetStartPosition(options_.reader, writer_.position()), *this) {
   CopyWriterProgress();
+  if (const std::optional<FeedRange>& range = writer_.lost_range()) {
+    ++progress_.gap_count;
+    spdlog::error(
+        "the archive is damaged from {} to {}, and continues after a gap; take a backup, to be "
+        "able to restore later times",
+        FormatFeedTime(range->start), FormatFeedTime(range->end));
+  }
 }
 
 void FeedArchiver::OnBatch(FeedBatch batch) {
@@ -108,7 +115,7 @@ void FeedArchiver::OnBlockWritten() {
 }
 
 void FeedArchiver::CopyWriterProgress() {
-  progress_.start = writer_.GetStart();
+  progress_.start = writer_.start();
   progress_.end = writer_.position().watermark;
   progress_.stored_bytes = writer_.GetStoredBytes();
 }

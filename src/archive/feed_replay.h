@@ -32,10 +32,11 @@ class FeedReplay {
 
   static constexpr size_t kMaxBufferedBytes = size_t{256} << 20U;
 
-  // `manifest` is that of a BackupReader. `archive` outlives the replay.
+  // `manifest` is that of a BackupReader. `archive` outlives the replay. `first_time` is the
+  // earliest time for which the caller needs the state.
   static absl::StatusOr<std::unique_ptr<FeedReplay>> Create(
-      BackupStorage& archive, const BackupManifest& manifest, KeySelection selection,
-      size_t max_buffered_bytes = kMaxBufferedBytes);
+      BackupStorage& archive, const BackupManifest& manifest, FeedTimestamp first_time,
+      KeySelection selection, size_t max_buffered_bytes = kMaxBufferedBytes);
 
   const KeySelection& selection() const { return selection_; }
   FeedTimestamp position() const { return reader_.position(); }

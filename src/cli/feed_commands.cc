@@ -145,7 +145,7 @@ absl::Status PrintFeed(const FeedReadFlags& flags) {
   if (!flags.follows) {
     ProgressPrinter printer(/*is_quiet=*/true);
     if (flags.until) PAIRKV_TRY(WaitForArchive(*archive, until, printer).status());
-    if (!flags.until) until = extent.end;
+    if (!flags.until && extent.is_recorded) until = extent.end;  // Else the reader fails there.
   }
   const FeedTimestamp start =
       flags.since ? std::min(std::max<FeedTimestamp>(since, 2) - 1, extent.end) : flags.after;
@@ -166,6 +166,7 @@ absl::Status RunFeedRead(const FeedReadFlags& flags) {
 absl::Status RunFeedInfo(const FeedReadFlags& flags) {
   PAIRKV_TRY_VALUE(archive, OpenStorageForReading(flags.directory));
   PAIRKV_TRY_VALUE(extent, ReadArchiveExtent(*archive));
+  PAIRKV_TRY_VALUE(missing_ranges, FindMissingRanges(*archive, extent));
   const std::string cluster_id = fmt::format("{:016x}", extent.cluster_id);
   if (flags.prints_json) {
     fmt::print("{}", FormatJson(nlohmann::ordered_json{{"cluster_id", cluster_id},
@@ -178,7 +179,14 @@ absl::Status RunFeedInfo(const FeedReadFlags& flags) {
                FormatFeedTime(extent.start), FormatFeedTime(extent.end), extent.end,
                FormatByteCount(extent.stored_bytes));
   }
-  return absl::OkStatus();
+  if (!extent.is_recorded) return MakeUnknownEndError(*archive, extent.end);
+  if (missing_ranges.empty()) return absl::OkStatus();
+  std::string message = fmt::format("segments of {} are deleted or truncated:", flags.directory);
+  for (const FeedRange& range : missing_ranges) {
+    message += fmt::format("\n  the feed from {} to {} (position {}) is lost",
+                           FormatFeedTime(range.start), FormatFeedTime(range.end), range.end);
+  }
+  return absl::DataLossError(message);
 }
 
 void AddFeedReadCommand(CLI::App& feed, int& exit_code) {

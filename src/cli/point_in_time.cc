@@ -31,6 +31,7 @@ absl::StatusOr<std::string> FindArchiveDirectory(const PointInTimeFlags& flags) 
 absl::StatusOr<FeedTimestamp> ResolveTime(const std::string& text, BackupStorage& archive,
                                           ProgressPrinter& printer) {
   PAIRKV_TRY_VALUE(extent, ReadArchiveExtent(archive));
+  if (text == "end" && !extent.is_recorded) return MakeUnknownEndError(archive, extent.end);
   if (text == "end") return extent.end;
   PAIRKV_TRY_VALUE(timestamp, MarkUsageError(ParseFeedTime(text, ReadUnixTimeUs())));
   if (timestamp <= extent.start) {
@@ -163,7 +164,8 @@ absl::StatusOr<PointInTime> OpenPointInTime(const PointInTimeFlags& flags, KeySe
     }
   }
   const BackupManifest& manifest = point.backup.value().manifest();
-  PAIRKV_TRY_VALUE(replay, FeedReplay::Create(*point.archive, manifest, std::move(selection)));
+  PAIRKV_TRY_VALUE(replay,
+                   FeedReplay::Create(*point.archive, manifest, timestamp, std::move(selection)));
   point.replay = std::move(replay);
   PAIRKV_TRY(ReadFeedUntil(*point.replay, timestamp, printer, [](const FeedEvent&, bool, bool) {}));
   return point;

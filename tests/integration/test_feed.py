@@ -35,7 +35,7 @@ def parse_lines(text: str) -> list[Any]:
 
 def read_archive_end(archive: Path) -> int:
     result = run_pairkv("feed", "info", archive, "--json", check=False)
-    return int(json.loads(result.stdout)["end_position"]) if result.returncode == 0 else 0
+    return int(json.loads(result.stdout)["end_position"]) if result.stdout else 0
 
 
 def wait_for_position(archive: Path) -> int:
@@ -210,6 +210,46 @@ def test_gap_is_never_crossed_silently(cluster: Cluster, tmp_path: Path) -> None
         client.append("key", " the backup")
         export = run_pairkv("backup", "export", backups, "--until", wait_for_position(archive))
     assert json.loads(export.stdout)["value"] == "after the backup"
+
+
+def test_lost_segments_are_reported_and_the_archiver_continues(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    backups, archive, copy = tmp_path / "backups", tmp_path / "feed", tmp_path / "copy"
+    client = cluster.connect()
+    cluster.run("feed", "on")
+    with run_archiver(cluster, archive):
+        cluster.run("backup", "create", "--to", backups)
+        client.set("key", "first")
+        wait_for_position(archive)
+    with run_archiver(cluster, archive):
+        client.append("key", " second")
+        wait_for_position(archive)
+
+    def check_refusals(directory: Path, message: str) -> None:
+        for command in (["read"], ["read", "--follow"], ["info"]):
+            result = run_pairkv("feed", *command, directory, check=False)
+            assert result.returncode == 1 and message in result.stderr, result.stderr
+        flags = ["--feed", directory, "--until", "end"]
+        result = run_pairkv("backup", "export", backups, *flags, check=False)
+        assert (result.returncode, result.stdout) == (1, ""), result.stderr
+
+    oldest, *_, newest = sorted(archive.glob("*.segment"))
+    for name in (oldest.name, newest.name, "extent"):
+        shutil.copytree(archive, copy, dirs_exist_ok=True)
+        (copy / name).unlink()
+        check_refusals(copy, "may have lost" if name == "extent" else "is lost")
+    os.truncate(newest, 100)
+    check_refusals(archive, "is lost")
+
+    with run_archiver(cluster, archive):
+        cluster.run("backup", "create", "--to", backups)
+        client.append("key", " third")
+        export = run_pairkv("backup", "export", backups, "--until", wait_for_position(archive))
+    assert json.loads(export.stdout)["value"] == "first second third"
+    lines = parse_lines(run_pairkv("feed", "read", archive, "--skip-gaps").stdout)
+    assert [lines[0]["kind"], lines[1]["kind"]] == ["transaction", "gap"]
+    assert lines[-1]["changes"][0]["value"] == " third"
 
 
 def test_import_and_rollback_wait_for_the_archiver(cluster: Cluster, tmp_path: Path) -> None:

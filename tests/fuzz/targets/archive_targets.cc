@@ -17,6 +17,9 @@ constexpr FeedTimestamp kArchiveStart = 10;
 // Runs what `feed read`, `feed rollback` and `feed archive` do with the files.
 void CheckArchive(MemoryBackupStorage& archive) {
   ArchiveReader reader(archive, kArchiveClusterId, 0);
+  if (const auto extent = ReadArchiveExtent(archive); extent.ok()) {
+    FindMissingRanges(archive, *extent).IgnoreError();
+  }
   FeedTimestamp last_timestamp = 0;
   std::string output;
   for (FeedTimestamp position = UINT64_MAX;
@@ -37,7 +40,8 @@ void CheckArchive(MemoryBackupStorage& archive) {
                    backup_writer->Finish(1, 0).ok(),
                "cannot create the backup");
   const BackupReader backup = BackupReader::Open(backups, 1).value();
-  if (const auto replay = FeedReplay::Create(archive, backup.manifest(), {{""}}); replay.ok()) {
+  if (const auto replay = FeedReplay::Create(archive, backup.manifest(), kArchiveStart + 1, {{""}});
+      replay.ok()) {
     (*replay)->ReadEvents(UINT64_MAX, [](const FeedEvent&, bool, bool) {}).IgnoreError();
     PlanRollback(backup, **replay, kArchiveStart + 1, 0, [](const ImportedKey&, bool, bool) {
       return absl::OkStatus();

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <bit>
 #include <cstring>
 
 #include "archive/archive_reader.h"
@@ -12,6 +13,7 @@ namespace {
 
 using testing::ElementsAreArray;
 using testing::HasSubstr;
+using testing::IsEmpty;
 
 constexpr ClusterId kArchivedCluster = 7;
 constexpr FeedTimestamp kFirstStart = 1000;
@@ -86,10 +88,11 @@ TEST(ArchiveFilesTest, KillsPowerLossesAndFailedWritesLoseAndRepeatNothing) {
     for (uint64_t process = 1; process <= 12; ++process) {
       const bool is_last = process == 12;
       storage.failure_percent = 0;
-      storage.remaining_step_count = is_last ? SIZE_MAX : random() % 40;
+      storage.remaining_step_count = is_last ? SIZE_MAX : random() % 70;
       auto writer = ArchiveWriter::Open(storage, kArchivedCluster, {.max_block_count = 3});
       ASSERT_TRUE(writer.ok() || storage.remaining_step_count == 0) << writer.status();
       if (writer.ok()) {
+        ASSERT_FALSE(writer->lost_range());
         if (const std::string position = EncodeToString(writer->position());
             position != acknowledged_position) {
           ASSERT_TRUE(unacknowledged_events.contains(position));
@@ -112,6 +115,10 @@ TEST(ArchiveFilesTest, KillsPowerLossesAndFailedWritesLoseAndRepeatNothing) {
       }
       storage.before_step();
       if (!is_last && random() % 2 == 0) storage.LosePower();
+      if (const auto extent = ReadArchiveExtent(storage); !absl::IsNotFound(extent.status())) {
+        ASSERT_TRUE(extent.value().is_recorded);
+        ASSERT_THAT(FindMissingRanges(storage, *extent).value(), IsEmpty());
+      }
     }
     EXPECT_EQ(JoinEvents(ReadAllEvents(storage)), acknowledged_events);
     ASSERT_EQ(JoinEvents(followed_events), acknowledged_events);
@@ -123,10 +130,8 @@ TEST(ArchiveFilesTest, EveryDamagedByteIsReportedOrHarmless) {
   FillArchive(storage, 6, 3);
   const EncodedEvents expected = ReadAllEvents(storage);
   for (auto& [name, file] : storage.files) {
-    // The last seal cannot be told from a torn one.
-    const bool is_newest = name == storage.files.rbegin()->first;
-    for (size_t offset = 0; offset < file.bytes.size() - (is_newest ? kBlockHeaderBytes : 0);
-         ++offset) {
+    if (name == kExtentFileName) continue;
+    for (size_t offset = 0; offset < file.bytes.size(); ++offset) {
       SCOPED_TRACE(name + " " + std::to_string(offset));
       file.bytes[offset] ^= 1;
       EncodedEvents events;
@@ -137,26 +142,177 @@ TEST(ArchiveFilesTest, EveryDamagedByteIsReportedOrHarmless) {
         ASSERT_TRUE(absl::IsDataLoss(status)) << status;
         ASSERT_EQ(ReadRemainingEvents(reader, events), absl::OkStatus());
         ASSERT_EQ(events.size(), expected.size() - 2);  // Only one block is lost.
-        if (is_newest) {
-          ASSERT_THAT(ArchiveWriter::Open(storage, kArchivedCluster).status().ToString(),
-                      HasSubstr("cannot be continued"));
-        }
       }
       file.bytes[offset] ^= 1;
     }
   }
 }
 
-TEST(ArchiveFilesTest, MissingSegmentIsReported) {
+std::string GetSegmentName(BackupStorage& storage, size_t index) {
+  const SegmentSizes segments = ListSegments(storage).value();
+  return FormatArchiveFileName(std::next(segments.begin(), static_cast<ptrdiff_t>(index))->first);
+}
+
+std::vector<FeedRange> ListMissingRanges(BackupStorage& storage) {
+  return FindMissingRanges(storage, ReadArchiveExtent(storage).value()).value();
+}
+
+// Reads as `feed read --skip-gaps` does, and returns the number of lost ranges.
+size_t ReadAcrossLosses(ArchiveReader& reader, EncodedEvents& events) {
+  for (size_t loss_count = 0;;) {
+    const absl::Status status = ReadRemainingEvents(reader, events);
+    if (absl::IsOutOfRange(status)) continue;
+    if (!absl::IsDataLoss(status)) {
+      EXPECT_EQ(status, absl::OkStatus());
+      return loss_count;
+    }
+    ++loss_count;
+  }
+}
+
+TEST(ArchiveFilesTest, EverySetOfMissingSegmentsIsReported) {
+  constexpr size_t kSegmentCount = 4;
+  for (unsigned mask = 1; mask < 1U << kSegmentCount; ++mask) {
+    SCOPED_TRACE(mask);
+    FaultyStorage storage;
+    // The first of the five segments is pruned, which is no loss.
+    ASSERT_TRUE(FillArchive(storage, 15, 3).PruneSegments(kFirstStart + 9).ok());
+    ASSERT_THAT(ListMissingRanges(storage), IsEmpty());
+    for (size_t index = kSegmentCount; index-- > 0;) {
+      if ((mask >> index & 1U) != 0) storage.files.erase(GetSegmentName(storage, index));
+    }
+    const size_t range_count = std::popcount(mask & ~(mask << 1U));
+    EncodedEvents events;
+    ArchiveReader reader(storage, kArchivedCluster, 0);
+    EXPECT_EQ(ReadAcrossLosses(reader, events), range_count);
+    EXPECT_EQ(events.size(), 6 * (kSegmentCount - std::popcount(mask)));
+    EXPECT_EQ(ListMissingRanges(storage).size(), range_count);
+    EXPECT_EQ(ReadArchiveExtent(storage)->start, kFirstStart + 9);
+    EXPECT_EQ(ReadArchiveExtent(storage)->end, kFirstStart + 45);
+  }
+}
+
+// A follower has read the whole archive before the damage. Unless the writer recovers the exact
+// position, that follower and a new reader must both report a loss before the next event.
+TEST(ArchiveFilesTest, WriterContinuesAfterEveryDamageOfTheNewestSegment) {
+  FaultyStorage intact;
+  const FeedPosition position = FillArchive(intact, 6, 3).position();
+  const std::string name = GetSegmentName(intact, 1);
+  for (size_t offset = 0; offset < intact.files[name].bytes.size(); ++offset) {
+    for (const bool truncates : {false, true}) {
+      SCOPED_TRACE(testing::Message() << "offset=" << offset << " truncates=" << truncates);
+      FaultyStorage storage;
+      storage.files = intact.files;
+      std::string& bytes = storage.files[name].bytes;
+      bytes[offset] ^= 1;
+      if (truncates) {
+        bytes.resize(offset);
+        EncodedEvents events;
+        ArchiveReader reader(storage, kArchivedCluster, 0);
+        ASSERT_EQ(ReadAcrossLosses(reader, events), 1);
+        if (offset == 0) storage.files.erase(name);
+      }
+      const bool is_lost = ArchiveWriter::Open(storage, kArchivedCluster)->lost_range().has_value();
+      ArchiveWriter writer = ArchiveWriter::Open(storage, kArchivedCluster).value();
+      ASSERT_FALSE(writer.lost_range());
+      ASSERT_EQ(EncodeToString(writer.position()) != EncodeToString(position), is_lost);
+      const NewBlock block = MakeNextBlock(writer.position(), 2, "later");
+      ASSERT_EQ(writer.AppendBlock(block), absl::OkStatus());
+      EncodedEvents followed_events;
+      ArchiveReader follower(storage, kArchivedCluster, position.watermark);
+      ASSERT_EQ(ReadAcrossLosses(follower, followed_events), is_lost ? 1 : 0);
+      ASSERT_EQ(JoinEvents(followed_events), block.events.view());
+      EncodedEvents events;
+      ArchiveReader reader(storage, kArchivedCluster, 0);
+      ASSERT_EQ(ReadAcrossLosses(reader, events) > 0, is_lost);
+      ASSERT_GE(events.size(), is_lost ? 8 : 14);
+    }
+  }
+}
+
+TEST(ArchiveFilesTest, ReplayIntoALostEndStartsBeforeIt) {
   FaultyStorage storage;
-  FillArchive(storage, 9, 3);
-  storage.files.erase(std::next(storage.files.begin()));
+  const FeedTimestamp end = FillArchive(storage, 6, 3).position().watermark;
+  const FeedPosition intact_position = *SegmentReader(storage, end - 9).ReadStartPosition().value();
+  storage.files.erase(GetSegmentName(storage, 1));
+  const ArchiveWriter writer = ArchiveWriter::Open(storage, kArchivedCluster).value();
+  EXPECT_EQ(writer.lost_range(), (FeedRange{end - 9, end}));
+  EXPECT_EQ(EncodeToString(writer.position().buckets), EncodeToString(intact_position.buckets));
+  const std::vector<uint64_t> cut(kPositionBucketCount, 100);
+  EXPECT_EQ(FindReplayStart(storage, cut, end).value(), kFirstStart);
+  EXPECT_EQ(FindReplayStart(storage, cut, end + 2).value(), end + 1);
+}
+
+TEST(ArchiveFilesTest, RunningWriterLosesNoLaterBlockWithItsSegment) {
+  FaultyStorage storage;
+  ArchiveWriter writer = FillArchive(storage, 2, 100);
+  storage.files.erase(GetSegmentName(storage, 0));
+  const NewBlock block = MakeNextBlock(writer.position(), 2, "later");
+  EXPECT_TRUE(absl::IsDataLoss(writer.AppendBlock(block)));
+  ASSERT_EQ(writer.AppendBlock(block), absl::OkStatus());
   EncodedEvents events;
-  ArchiveReader reader(storage, kArchivedCluster, kFirstStart);
-  EXPECT_TRUE(absl::IsDataLoss(ReadRemainingEvents(reader, events)));
-  EXPECT_EQ(events.size(), 6);
-  EXPECT_EQ(ReadRemainingEvents(reader, events), absl::OkStatus());
-  EXPECT_EQ(events.size(), 12);
+  ArchiveReader reader(storage, kArchivedCluster, 0);
+  EXPECT_EQ(ReadAcrossLosses(reader, events), 1);
+  EXPECT_EQ(JoinEvents(events), block.events.view());
+}
+
+TEST(ArchiveFilesTest, DamagedExtentLeavesTheEventsReadableAndTheEndUnknown) {
+  for (size_t offset = 0; offset <= kBlockHeaderBytes; ++offset) {
+    SCOPED_TRACE(offset);
+    FaultyStorage storage;
+    FillArchive(storage, 6, 3);
+    const EncodedEvents expected = ReadAllEvents(storage);
+    if (offset < kBlockHeaderBytes) {
+      storage.files[kExtentFileName].bytes[offset] ^= 1;
+    } else {
+      storage.files.erase(kExtentFileName);
+    }
+    EXPECT_FALSE(ReadArchiveExtent(storage)->is_recorded);
+    EncodedEvents events;
+    ArchiveReader reader(storage, kArchivedCluster, kFirstStart);
+    EXPECT_TRUE(absl::IsFailedPrecondition(ReadRemainingEvents(reader, events)));
+    EXPECT_EQ(events, expected);
+    EXPECT_FALSE(ArchiveWriter::Open(storage, kArchivedCluster)->lost_range());
+    EXPECT_EQ(ReadAllEvents(storage), expected);
+    EXPECT_THAT(ListMissingRanges(storage), IsEmpty());
+  }
+}
+
+TEST(ArchiveFilesTest, RebuiltExtentDoesNotHideADeletedStart) {
+  FaultyStorage storage;
+  FillArchive(storage, 6, 3);
+  storage.files.erase(GetSegmentName(storage, 0));
+  storage.files.erase(kExtentFileName);
+  ASSERT_TRUE(ArchiveWriter::Open(storage, kArchivedCluster).ok());
+  EncodedEvents events;
+  ArchiveReader reader(storage, kArchivedCluster, 0);
+  EXPECT_EQ(ReadAcrossLosses(reader, events), 1);
+}
+
+TEST(ArchiveFilesTest, InterruptedPruningIsNoLoss) {
+  for (size_t step_count = 0; step_count < 10; ++step_count) {
+    SCOPED_TRACE(step_count);
+    FaultyStorage storage;
+    ArchiveWriter writer = FillArchive(storage, 15, 3);
+    storage.remaining_step_count = step_count;
+    writer.PruneSegments(UINT64_MAX).IgnoreError();
+    storage.LosePower();
+    EncodedEvents events;
+    ArchiveReader reader(storage, kArchivedCluster, 0);
+    EXPECT_EQ(ReadAcrossLosses(reader, events), 0);
+    EXPECT_THAT(ListMissingRanges(storage), IsEmpty());
+  }
+}
+
+TEST(ArchiveFilesTest, PruningFreesAFullDisk) {
+  FaultyStorage storage;
+  ArchiveWriter writer = FillArchive(storage, 15, 3);
+  storage.failure_percent = 100;
+  ASSERT_TRUE(writer.PruneSegments(UINT64_MAX).ok());
+  EXPECT_EQ(ListSegments(storage)->size(), 2);
+  storage.failure_percent = 0;
+  ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 1, "")).ok());
+  EXPECT_THAT(ListMissingRanges(storage), IsEmpty());
 }
 
 TEST(ArchiveFilesTest, SeekFromEveryPositionReadsOnlyHeadersAndOneBlock) {
@@ -210,7 +366,7 @@ TEST(ArchiveFilesTest, PollsReadNoOldHeadersAndStillReportDamage) {
   EXPECT_EQ(reader.position(), writer.position().watermark);
   EXPECT_LT(storage.read_bytes, 1000);
 
-  std::string& bytes = storage.files.begin()->second.bytes;
+  std::string& bytes = storage.files[GetSegmentName(storage, 0)].bytes;
   const size_t header_offset = bytes.size();
   ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 1, "")).ok());
   bytes[header_offset] ^= 1;

@@ -68,7 +68,8 @@ class FeedReplayTest : public testing::Test {
   // The replay's buffers are so small that it uses its temporary file.
   absl::Status OpenReplay(BackupNumber number, FeedTimestamp until, KeySelection selection = {}) {
     backup_ = BackupReader::Open(backups_, number).value();
-    auto replay = FeedReplay::Create(archive_, backup_->manifest(), std::move(selection), 400);
+    auto replay =
+        FeedReplay::Create(archive_, backup_->manifest(), UINT64_MAX, std::move(selection), 400);
     if (!replay.ok()) return replay.status();
     replay_ = *std::move(replay);
     return replay_->ReadEvents(until, [](const FeedEvent&, bool, bool) {});
