@@ -13,7 +13,12 @@ write_basic_package_version_file(pairkv-config-version.cmake COMPATIBILITY SameM
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/pairkv-config-version.cmake
   DESTINATION ${config_directory})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/ TYPE INCLUDE)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ TYPE DOC)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md TYPE DOC)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs TYPE DOC)
+# The README's commands run in this directory as they do in a checkout.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/clients ${PROJECT_SOURCE_DIR}/examples
+  DESTINATION ${CMAKE_INSTALL_DATADIR}/pairkv
+  REGEX "/(__pycache__|node_modules|clients/python/build|[^/]*[.]egg-info)$" EXCLUDE)
 install(DIRECTORY ${packaging_directory}/config/ DESTINATION ${CMAKE_INSTALL_DATADIR}/pairkv)
 install(DIRECTORY ${packaging_directory}/systemd/ DESTINATION lib/systemd/system)
 
@@ -25,7 +30,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION database)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS passwd)
 # apt installs a recommended package, and Debian then starts a one-member etcd on every host.
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4)")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server (>= 3.4), python3-redis, redis-tools")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${packaging_directory}/debian/postinst)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
 include(CPack)

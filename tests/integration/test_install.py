@@ -3,6 +3,7 @@
 import re
 import shutil
 import subprocess
+import sys
 
 import pytest
 from harness import LOOPBACK, PAIRKV, REPOSITORY, run_cluster
@@ -24,6 +25,24 @@ def check_consumer(cluster, build_directory, *cmake_options):
     return output
 
 
+def check_scripted_trade(cluster, prefix):
+    """Runs the README's example with the installed files alone."""
+    for page in ("README.md", "docs/guide.md"):
+        assert (prefix / "share/doc/pairkv" / page).is_file()
+    records = {"guild:1": '{"coins":0}', "player:1": '{"coins":50}'}
+    assert cluster.connect().mset(records)
+    data_directory = prefix / "share/pairkv"
+    output = run_program(
+        "env",
+        f"PYTHONPATH={data_directory}/clients/python",
+        sys.executable,
+        data_directory / "examples/scripted_trade.py",
+        f"redis://{LOOPBACK}:{cluster.get_node(0)['resp_port']}",
+        30,
+    )
+    assert output == "committed, the bank has 30 coins\n"
+
+
 def check_installation(prefix, work_directory, *, has_client=True):
     with run_cluster(work_directory / "cluster", binary=prefix / "bin/pairkv") as cluster:
         cluster.run("bench", "--accounts", 2000, "--rate", 500, "--duration", 2)
@@ -31,6 +50,7 @@ def check_installation(prefix, work_directory, *, has_client=True):
         assert "--faults" in run_program(cluster.binary, "chaos", "--help")
         if has_client:
             check_consumer(cluster, work_directory / "consumer", f"-Dpairkv_ROOT={prefix}")
+            check_scripted_trade(cluster, prefix)
 
 
 def test_fetching_project_builds_only_the_client(cluster, tmp_path):
