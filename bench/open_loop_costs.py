@@ -26,7 +26,7 @@ OPERATIONS_PER_CLIENT_SECOND = 300  # As in the main job.
 WARM_UP_SECONDS = 4
 ETHERNET_HEADER_BYTES = 14
 UDP_HEADER_BYTES = 8
-SEGMENT_HEADER = struct.Struct("<QQQIBBBB")  # See docs/datagrams.md.
+SEGMENT_HEADER = struct.Struct("<QQQIBBBB")  # See src/runtime/segment_header.h.
 FRAME_HEADER = struct.Struct("<IB")
 MESSAGE_TYPE_HEADER = Path(__file__).resolve().parent.parent / "src/protocol/message_type.h"
 

@@ -176,6 +176,7 @@ the present.
 - [memory-pool](memory-pool.md): one pool for all buffers, and one copy of each entry
 - [full-disk](full-disk.md): treating a full disk as a stall
 - [password-rotation](password-rotation.md): changing a password without a stop
+- [manual](manual.md): the structure of docs/, and what moved from there into these entries
 - [build-layers](build-layers.md): enforcing the layers in the build
 - [retired-formats](retired-formats.md): deleting the write paths of formats 1 to 3, and how such a cluster rises
 - [wire-format](wire-format.md): nine request kinds, and the adapter for 0.1.3

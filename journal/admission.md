@@ -161,3 +161,30 @@ What stands in the way is the queue delay as the only signal. In a trace of two 
 7 ms, although it could sustain about 100,000. The simulator has no such phase. The sustained rate rose from 45,000 to 150,000
 meanwhile, so the first cut was twice too high. The commit "Bound how fast the sustained rate rises" prevents that and passes the scenarios. It is
 reverted, since three runs with a saturated load generator showed no gain, and should be the first to get a reference run.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Overload
+
+A node measures how long requests wait for its event loop, including the time in its socket buffers. Once that
+exceeds 16 ms and does not fall, it gives all its clients the same *credit*, a rate of new calls. That starts at the node's
+earlier load, and then holds the delay at 4 ms. A client that sends less is not limited, and neither is a call to other nodes.
+A slow disk, a lock and a failover do not lengthen that delay. There is no setting.
+
+A call without credit waits in the client, and holds no lock. An `Update` gets one decision for all its calls,
+and a transaction with a version check needs no credit. Nodes never limit each other.
+
+| Situation | What the client does |
+| --- | --- |
+| It is new, or has lost all connections | Starts 16 calls at each node, and 500 per second, until that node replies |
+| Calls wait | Starts the newest first. One that has waited for 25 ms gets only spare credit, unless it nears its timeout or the client's callers form a closed loop |
+| The backlog of all clients keeps growing: for 0.4 s in a surge, for 1.4 s at 1.25 times the earlier load, and otherwise, as in a failover, for 3.6 s | Refuses each call without credit within 4 ms, and the waiting ones gradually. A client whose own backlog does not grow, as in a closed loop or a bulk, refuses nothing |
+| An overloaded node refuses a new request that has waited there for 40 ms | Lets the call wait for credit again |
+| A node lacks memory | Retries after 200 to 400 ms, unless the call is older than `max_queue_delay` |
+| A connection has over 1 MiB unsent | Keeps requests above 128 KiB in the client, and sends the oldest that can still arrive in time |
+| A node owes 16 MiB of replies | Keeps further reads that last had a large reply in the client |
+| Seven eighths of `max_pending_calls` are in use | Refuses new calls that need a failed pair, so that it cannot block the others |
+
+The node's events `requests_in_overload` and `requests_refused_by_queue_delay` show a limit.

@@ -680,3 +680,69 @@ No fault test has a looser limit or another seed. This is from reading the diff.
   nodes' own clients rarely refuse a call.
 - At 2,000 to 7,000 calls per second, it rarely hits windows of microseconds, such as those of the
   missed planted bugs.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### The tests of each promise
+
+"Audit" is the audit, with the name of its check. `RowNN` is a
+simulator scenario, and `test_*` is in `tests/integration`. The simulator's
+random seeds and `pairkv chaos` also check the answers of every call.
+
+| Promise | Tests |
+| --- | --- |
+| **Durable.** An acknowledged write is synced on two nodes. It survives the loss of either, and a power loss of the whole cluster. | Audit `durability`; `Row06`, `Row07`, `LazyCommitScenario`, `LogOnlyScenario`, `EarlyEpochScenario`; `test_both_copies.py`, `test_restored_files.py` |
+| **Atomic.** A transaction applies completely or not at all, and no reader sees a part of it. | Audit `atomic_visibility`; `Row01`, `Row12`, `OneRoundScenario` |
+| **Strictly serializable.** Calls appear to run one at a time, each between its start and its reply. A read returns the latest acknowledged value, and a value that was read is never rolled back. | Audit `real_time_order`, `read_values_persist`, `exact_results`; `Row02`, `Row03`, `Row05` |
+| **Checks hold.** A transaction commits only if its checks are true at its position in that order. | Audit `guards_hold` |
+| **A failure never applies,** now or later. Only `unknown` may. | Audit `failures_never_apply`; `Row10`, `Row11`, `OneRoundScenario` |
+| **At most once.** Internal resends never repeat a call, and neither do yours with a token. | Audit `at_most_once`, `token_replay`; `Row09`, `OneRoundFaultScenario` |
+| **Disjoint writes never conflict,** even in one bucket. They share links and disks, but not locks. | Audit `no_disjoint_conflicts`; `Row13` |
+| **Versions never repeat.** The committed versions of a key increase, also across deletions and failovers. | Audit `versions_never_repeat`; `test_limits.py` |
+| **An expired key never returns** once a read has found it absent. | Audit `expiry_never_returns`, `expiry_on_time`; `test_expiry_survives_a_failover` |
+| **Pipelined commands apply in order,** unless the connection chose key order. A write that ended `-UNKNOWN` overtakes no later write of its connection. | Audit `pipeline_order` |
+| **A running node or gateway replies within 3 s** on RESP, whatever has happened to the others. By default an outage gives an error after 1.7 s. | Audit `reply_timeout`; `test_resp_faults.py` |
+| **A planned stop answers what it applies.** After SIGTERM, a RESP write that gets no reply has not applied. | Audit `graceful_stop`; `test_resp_resends.py` |
+| **The two copies are equal,** once any image has arrived, and under different host labels. | Audit `equal_copies`; `tests/unit/controller/placement_test.cc` |
+| **An old epoch is rejected.** | `Row02`; `test_requests_with_an_old_epoch_are_rejected` |
+
+### Faults and options
+
+`tests/audit/run_audit.py` starts a cluster, sends calls through RESP and `Client::Update` while it
+injects faults, and checks the record of each 30 s round. It shares no code with `pairkv chaos` or the
+history checker. At the end it prints the counters of the rarer paths that the load reached.
+
+A first round checks `DBSIZE` and `SCAN` on a nearly empty cluster. After each fault, the client in
+every node and a long-lived C++ client must be served within 5 s, and every older lock must be
+released by then (`bounded_recovery`). The next fault waits until no backup is log-only and
+`pairkv verify` passes. A backup is checked as one read of a round's keys.
+
+```sh
+cmake --build build/release --target pairkv audit_update_client
+tests/audit/run_audit.py --duration 600 --partitions    # --partitions needs unshare, ip, nft and tc
+tests/audit/run_audit.py --duration 60 --faults pause kill_pair --seed 7
+tests/audit/run_audit.py --partitions --udp-loss 1      # 1% of all datagrams are always lost
+tests/audit/run_audit.py --initial-binary OLD_PAIRKV    # each restart upgrades a process
+tests/audit/run_audit.py --nodes 16 --faults slow_node failure_after_stalls  # exclusion, overload
+tests/audit/run_audit.py --faults survivor_disk_loss --required-paths suffixes_merged
+```
+
+`--required-paths` fails a run that leaves one of those counters at 0. If `OLD_PAIRKV` has an `audit_update_client`
+beside it, half of the C++ clients run that one.
+
+| Target | Faults |
+| --- | --- |
+| One node | Kill, pause, an empty, old or corrupt disk, a partition in one or both directions, repeated stalls of 60 ms, a failure after three other nodes have stalled, SIGTERM with or without a drain, a kill or pause during a backup |
+| Two nodes | Kill or pause a pair; kill a pair and give one an empty, old or corrupt disk; stop a pair cleanly, copy one disk and empty the other; a kill during a failover or a drain; a cut link; alternating pauses of 20 to 300 ms, and then perhaps an empty disk |
+| A failover | A node is killed, paused or partitioned. At its verdict, or before the image arrives, so is the survivor or the new backup, or one of them loses its disk. Every node is killed, and one loses its disk. etcd is killed before it stores the activation, and the survivor loses its disk |
+| UDP | Lose some, all or only the large datagrams; duplicate them; block one port; with or without a killed or paused node |
+| The network | A packet rate limit that `pairkv bench` overloads; lost replies that leave connections half open |
+| A client | Kill or pause `pairkv bench` while it trades |
+| Controllers and etcd | Kill or pause two to six of them, with or without a node; restart all controllers |
+| Everything | Kill every process |
+
+It exits with 0 only if every check held. After a failure its directory keeps the logs and
+`failed-record.json`, which `--check-record` checks again. `make test` runs it for 20 s. SIGKILL
+keeps unsynced writes, so only the simulator covers power loss and wrong clocks.

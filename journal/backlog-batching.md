@@ -79,3 +79,18 @@ With those conditions, at `c572518`, alternately, with 1,000,000 accounts and ru
 | 100,000 ops/s: trade p99, ms | 13.0, 8.1, 13.1 | 9.6, 7.6, 7.5 |
 
 Two nodes on one core now take 184 us for an operation, against 185 with `--spin-us 0`.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Batching
+
+No timer delays a node's poll. An idle event loop answers at once. A busy one finds more input in each iteration, whose
+messages then share packets and a sync. So a lightly loaded node uses much of its core: judge its load by its latency.
+
+| Topic | Behavior |
+| --- | --- |
+| Order | Output to other nodes leaves first. Then 24 datagrams to clients are sent. The rest wait for later iterations, and collect further replies; any older than 2 ms is sent. `datagrams_postponed` counts them. |
+| Spinning | A busy node that is pinned to one core polls for 200 us before it sleeps, which uses the whole core and shortens a read by a quarter. It stops while it shares that core. `--spin-us 0` turns it off, as does a CPU quota. |
+| Busy clients | From 5 requests in flight and 1,000 replies per second, a client's loop polls at an interval instead of waking for each reply. That is at most a fifth of the round trip and 1 ms. New calls and TCP streams do not wait. The outcome of a commit waits up to 3 ms for another datagram to its node. |

@@ -243,3 +243,40 @@ A hold lasts longer in a large cluster. In `pairkv_latency_model --only-trades -
 40000000 --duration 7 --backup-interval 2` (one seed, no faults), a backup needed four holds and made about
 280 more trades late. At one backup a minute that is 0.008% of the main job's trades. This has not been
 measured on 200 machines.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### What a restore keeps
+
+| Item | After the restore |
+| --- | --- |
+| Strings and hashes | The same bytes |
+| TTLs | The same expiry time, so a key that has expired since is absent |
+| Tokens | The same outcomes, and at least the retention that was left at the backup |
+| Versions | New, from a random point 2^36 to 2^37 above the backup's highest. A version of the original cannot pass a check until one of its buckets has had 2^36 more writes. After that, and for a version of another restore, the chance is 2^-36 |
+
+A restore reads and checks the whole backup before it writes. It refuses a cluster with any key or
+token, except its own from an interrupted run. From its first record until the end of the restore, a bucket
+refuses writes with `-TRYAGAIN`. Repeating a completed restore succeeds only while no bucket has had a
+write, an expiry or a failover since. If the directory has a newer backup by then, add the `--backup`
+that the error names.
+
+A resumed restore sends every record again, and the nodes write those that they lack. Until it has ended,
+`backup create` fails, and `backup recover` reports its unfinished buckets as unproven.
+
+| A restore stops if | Then |
+| --- | --- |
+| A node reaches the memory at which it refuses growth | Raise the memory limits and repeat the command, or use a new cluster with more nodes |
+| A bucket reaches its limit | Use a new cluster with as many buckets as the backup has |
+| A bucket is lost and recovered by force | Repeat the command before a client writes to it: the recovery unlocks the bucket |
+
+### Figures
+
+8M accounts (7.05 GB) on 8 nodes of one shared 32-core machine, with the backup on tmpfs, during
+`pairkv bench --rate 12000`. The journal has the effect on trades.
+
+| First backup | One minute later | `verify --backup N` | `restore` | `export` | `recover` |
+| --- | --- | --- | --- | --- | --- |
+| 25.9 s | 1.0 s, 222 MB | 1.2 s | 7.6 to 9.6 s | 38 s | 88 s, 2.1 GB of memory |

@@ -89,3 +89,86 @@ The budget is 12 us an operation (1,000,000 ops/s on 12 cores). Against Valkey i
 allocation first at 9%, so it was left alone.
 Against pairkv it took 12.6 us at 197,000 ops/s, including the client library, which is just over
 the budget. 1,000,000 ops/s has not been run.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Checks
+
+| When | Check |
+| --- | --- |
+| Every answer | The key exists, its checksum is right, and the value belongs to it |
+| Every answer | The version is not older than one that the thread saw or wrote before sending, and one version has one value. Each thread remembers up to 16,384 recent keys. The reads of a versioned trade may be stale, and a provisional version is not checked; the trade's commit is |
+| Every failure | No request is invalid, no guard refuses, and a version check fails only on another version or with `kVersionsOutdated` |
+| Audit | Every key is intact, coins and items are conserved, and both copies of every bucket are equal |
+| Audit of versioned trades | The keys' trade counters account for every committed trade, and at most for the unknown ones besides. This needs the load, run and audit in one command or one merge |
+
+### Late operations
+
+In an open loop, `late.causes` counts each late operation under the first cause that applies.
+
+| Cause | Meaning |
+| --- | --- |
+| `route_change` | One of its buckets failed over or moved |
+| `generator_lag` | It spent most of its latency before it was sent |
+| `retries` | A version check failed |
+| `slow_hops` | Anything else: the network, a node, or a lock |
+
+`late.nodes` and `late.processes` list the trades, late trades and mean single-key latency of each
+node and load process, worst first. They leave out operations with a route change or a retry. A
+trade counts for the primary and the backup of each key, so a healthy node also gets a share.
+
+`--slow-log-file` writes a CSV line for each operation slower than `--slow-log-ms` (100), with its
+intended time, latency and `primary/backup` pairs. Each thread keeps at most 64 MiB of them.
+
+### Through gateways
+
+```sh
+pairkv gateway --dir /tmp/cluster --resp-address 127.0.0.1:7379 &
+pairkv bench --dir /tmp/cluster --gateways 127.0.0.1:7379 --trade-style guarded --clients 30
+```
+
+The clients are divided among the listed RESP ports. Each has up to 64 connections (`--gateway-connections`), and sends a write
+with an unknown outcome up to four times. The load and the audit still use the native protocol.
+`bench/gateway.py` measures the capacity and the overloads of one gateway.
+
+| Operation | Commands |
+| --- | --- |
+| Read | `GETV` or `HGETALL` |
+| Write | `MULTI`, `TXN.ID` with `ISSUED`, `SET`, `EXEC`. The token's tag is the guild bank, or else the first key |
+| Guarded trade | Such a block with `CHECK` or `HCHECK ... MIN`, and `INCRBY` or `HINCRBY` |
+| Scripted trade | `TXN.RUN` with `EVALSHA` |
+| Versioned trade | `GETV` of each key, then a block with `CHECK ... VERSION` and `SET`. A failed check reads its key again |
+
+A write returns no version over RESP, so such a run checks values and the audit, but not the order of versions,
+and records no history. It cannot attribute late operations to nodes or route changes.
+
+### The network's share
+
+`build/release/bin/pairkv_network_floor` sends the main job's messages over TCP, with no data,
+disks, locks or retries: 4 hops for a read or write, and 10 in sequence for a two-round trade. Run it on the
+machines of a cluster to see what they allow. Each load process prints its own latencies and late
+counts as JSON.
+
+```sh
+SERVERS=db1:7500,db2:7500,db3:7500
+pairkv_network_floor --servers $SERVERS --listen-address 0.0.0.0:7500 --index $I  # on server I
+pairkv_network_floor --servers $SERVERS --rate 3000 --clients 10 --duration 20    # on each client
+```
+
+### Comparison with Valkey
+
+`bench/compare_valkey.py` starts 6 pairkv nodes and 3 Valkey primaries with a replica each, in turn.
+It runs each three times at 128 and 2,048 concurrent operations, with the same workload code, data
+and threads, and prints medians and ranges. It uses `--valkey-server`, else `valkey-server`, else
+`redis-server`. A server without `WAITAOF` (before 7.2) gets `WAIT 1` instead.
+
+| `--valkey-mode` | `appendfsync` | Client |
+| --- | --- | --- |
+| `synced` | `always` | Sends one pipelined batch at a time to each shard, ending in one `WAITAOF 1 1` |
+| `synced-writes` | `always` | The same for writes; reads use a second connection and do not wait |
+| `async` | `everysec` | Pipelines freely and waits for nothing |
+
+Valkey does less work: the client shards the keys, each trade is one Lua script within one shard,
+reads are not confirmed by a replica, and log rewrites are off.

@@ -8,7 +8,7 @@ busy enough to batch. The queue forms in the network, where messages cannot merg
 
 ## Design
 
-[The rules](../docs/datagrams.md#congestion) move that queue into the process: under congestion, the
+[The rules](#congestion) move that queue into the process: under congestion, the
 packets to one remote process are a *spacing* apart.
 
 | Question | Choice |
@@ -143,3 +143,24 @@ packet rate of an unspaced cluster still overload it for seconds.
 Six nodes with the old and the new `src/runtime`, side by side on a loaded machine; four 3 s pairs. The
 operations per server CPU-second changed by -1% (-5 to +1) at 128 concurrent operations, and by -3% (-7
 to +2) at 2,048. A profile put 1% in the clock reads and samples, which loopback has skipped since.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Congestion
+
+Each event loop measures by how much its round trips exceed the least one to the same process. If the
+median exceeds 8 ms, the loop keeps a *spacing* of about twice the excess between its packets to each
+process, and asks those processes to do the same. The packet rate is then bounded by the number of
+remote processes divided by the spacing, whatever the load.
+
+| Topic | Behavior |
+| --- | --- |
+| Limit | 25 ms, and 50 ms for 0.5 s after a loss. `pairkv node --max-packet-spacing-ms` sets the latter; 0 turns it off for what that node sends. |
+| Never waits | The first packet after a pause, a full packet, a retransmission, the commit of a versioned trade on a hot key and the reply to a failed check, and packets within one host. Neither does anything that never uses UDP, such as heartbeats, or a connection whose UDP is blocked. |
+| Few packets | A loop that sends fewer than 2,000 packets per second keeps no spacing of its own. |
+| Several clients | Connections from one event loop to one node share datagrams, also without congestion. Each `pairkv::Client` has its own loop, so let the threads of a process share one. |
+| A loss | Is repaired over TCP, but the connection keeps using datagrams, until three losses pass without a delivered one. Detecting it takes up to 12 times the spacing longer. |
+| New connections | Are not spaced before their ninth reply. Raise the load of new clients over some seconds if it needs spacing. |
+| A longer route | Counts as congestion for 30 to 60 s. |

@@ -74,3 +74,37 @@ a load average of 50 to 95; one run each.
 | `cluster up`, new, 16,384 buckets | 3.6 s |
 | `cluster up` on the stopped cluster with 1.2M keys | 6.8 s; no bucket image was sent |
 | CPU of the idle active controller | 0.035 cores |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Stored state
+
+The values are Protobuf messages from `src/agent/control.proto`, under the key prefix
+(default `/pairkv/`).
+
+| Key | Value |
+| --- | --- |
+| `log/head` | `Head`: the required format version, cluster ID, leader, recent terms, and the range of valid entries |
+| `log/<20 digits>` | `StateDelta`: the routes and node records that one batch of events changed, and the cluster format |
+
+Every write is a compare-and-swap on `log/head`, and nodes only learn what is stored. The active
+controller swaps at least every 200 ms. A standby reads the log every 100 ms, and takes over when:
+
+| Evidence | Delay |
+| --- | --- |
+| Most nodes report that their connection to the active controller has closed | None |
+| Most report that its pings have stopped | About 0.2 s if they suspect a peer, and else 0.9 s; more beyond 200 nodes |
+| The head has not changed | 0.7 to 0.9 s, plus three swap durations |
+| It has more than twice as many nodes connected as the active controller | Twice that |
+
+After about 500 entries the active controller appends all
+records again and deletes the older entries.
+
+Requests go to etcd's leader. Their timeout is 1 s, and grows to 8 s while etcd answers slowly. One that
+takes 100 ms, and three times as long as the last, also goes to one member after another. If no
+controller is active, `status` gives each one's reason, with etcd's error text, as `controller_problem`.
+
+Every 1,000 swaps the active controller also compacts etcd's history, which applies to **all** keys in that
+etcd cluster. Give pairkv its own etcd cluster.

@@ -99,3 +99,45 @@ and no source can see the others. 1 MB with only 16 partners was not run on thes
 | Another target for a slow copy | It shortens only the last 1% of a failover's buckets, and not at all if the source is the slow one. Slow nodes are [drained](scaling-slow-machines.md) instead |
 | Copying as a planned move while a silent node is being probed | It would start the copy about 90 ms earlier and, after the extra round for the tail, gain about 60 ms, for pauses and partitions only. Every 80 ms stall would then copy a node's data |
 | A third, stale copy that only needs a tail | Makes a failover independent of the data size, for 50% more memory and disk |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Planned moves
+
+A drain or a rebalancing move sends the image while the old pair still serves, and then the entries
+made since, until at most 4 MiB are left for the new epoch. A move with more than 4 MiB of such entries is
+not paced.
+
+The source keeps 88 MiB of the entries that the target lacks, or up to the image's size within a 32nd of its memory limit.
+All of its moves share a 16th of that limit. While the writes to a bucket above 4 MiB fill this space faster than
+the move proceeds, its primary delays each by up to 750 ms. Reads, prepares, retries after a conflict, and about 1 MiB/s of small writes are not delayed.
+If the space still runs out, the bucket's requests wait for a second image.
+
+### Pace of copies
+
+| Copy | Start | Pace |
+| --- | --- | --- |
+| A suffix of up to 64 KiB that requests wait for | At once | On the open connection between the two nodes |
+| An image or a longer suffix that requests wait for | At once; buckets with waiting requests first | As fast as is possible while queues stay under 10 ms |
+| The image for a log-only backup | 200 ms after the failover | At the rate of the link, with 128 to 384 KiB in flight |
+| A move or a return | When the controller plans it | Bursts that double up to 2 MiB while they are installed within the round trip plus 4 ms. Otherwise 128 KiB for a quarter of the time, with pauses of at most 30 ms |
+
+The last two use the CPU time that requests leave. While the mean queue delay of either node's requests exceeds 2 ms, its copies
+pause for the excess after each 32 KiB, and for at most 12 ms. So they keep about 2 MB/s in any overload.
+
+A copy that makes no progress for 4 to 8 s gets another target, and that timeout doubles up to 64 s.
+A bucket refuses requests, including those that already wait, while its log-only backup has more than
+32 MiB of entries, or while all such entries on its primary exceed a 32nd of the memory limit (at least
+8 MiB). A backup above that limit divides twice as much among its primaries.
+A suffix above 88 MiB is sent in chunks. Until a target has synced an image above 4 MiB, it gets
+only one further copy.
+
+| Window of one source | Size |
+| --- | --- |
+| Bytes that the targets' hosts have not acknowledged | 1 MiB, of which 384 KiB for one target; more if they are delivered within the round trip plus 1 ms |
+| Copies that the targets have not synced | 3, or 1 MiB; more if they are synced within the least such delay plus 10 ms |
+
+On a slow link, a copy that no request waits for queues at most 25 ms, or 64 KiB, and starts with 16 KiB. That time grows once its image has taken 2 s.
+Up to two targets that have made no progress for 100 ms do not count against these windows.

@@ -21,7 +21,7 @@ That promised a quarter to a third, as long as the processes rarely sleep.
 
 ## Design
 
-[The protocol](../docs/datagrams.md) is under the `Connection` interface, so the simulator does not
+[The protocol](#protocol) is under the `Connection` interface, so the simulator does not
 run it. A seeded test of the stream logic does; it caught each of five planted bugs.
 
 | Question | Choice |
@@ -125,3 +125,80 @@ difficulty is the switch, because the upgrade frame is encrypted and the transpo
 byte after it is 0, which is no TLS content type, so the TLS layer stops there and hands the rest back. My
 first version lost the bytes that the transport had queued while the handler was paused. A test written
 for that case found it.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Operation
+
+| Topic | Behavior |
+| --- | --- |
+| Ports | A node receives datagrams on the address and number of its native port. A client uses one ephemeral UDP port for each event loop. |
+| Firewalls and NAT | Allow UDP to the native port, and its replies. Without that, everything uses TCP, and a busy connection sends one probe every 16 s. A rule that isolates a node must cover both protocols. |
+| Turning it off | `pairkv node --datagrams=false`. |
+| Never uses UDP | RESP, bucket copies, controller connections, and a round trip above 50 ms |
+| TLS | Datagrams carry the same TLS records as TCP does. Their headers are not encrypted. |
+| Offload | The queued datagrams to one process pass the kernel as one buffer (`UDP_SEGMENT`, `UDP_GRO`), if it and the device allow that. Segments are split to fill them. |
+| Socket buffers | A socket asks for 4 MiB. Raise `net.core.rmem_max` to that if `nstat UdpRcvbufErrors` grows. |
+| A loss | Delays the connection by one round trip if another datagram follows, and otherwise by 5 ms and three round trips. That timer runs only for 10 s after either process has missed a datagram. After 130 ms without progress the connection uses TCP for 0.5 s, or up to 16 s if that repeats. |
+
+| Event in `events_total` | Meaning |
+| --- | --- |
+| `datagrams_sent`, `datagrams_received` | Includes probes and acknowledgements |
+| `datagram_runs_sent` | The buffers in which those passed the kernel |
+| `datagram_acks_sent` | Datagrams that carried only an acknowledgement |
+| `datagram_segments_shared` | Writes that were added to another datagram, and so needed no packet |
+| `datagrams_missed`, `datagrams_resent` | The network lost or reordered a datagram to this node; the node repaired a possible loss |
+| `datagram_fallbacks` | A connection retransmitted over TCP after a loss, or after a stall of the remote process |
+| `datagram_socket_failures` | The UDP port could not be bound, so a connection stayed on TCP |
+| `packet_spacing_integral` | Its rate per second is the node's spacing in microseconds. Above 0, its network is congested or it lacks CPU time |
+| `held_flushes` | A connection had output, and waited because of its own or the remote spacing |
+
+### Protocol
+
+1. The acceptor sets bit 0 of `features` in its `HelloReply`.
+2. After receiving 8 frames, the dialer sends a `DatagramUpgrade` frame with a random 64-bit token.
+   The acceptor answers with its own. After that frame, each direction of the TCP connection is a
+   sequence of *records*, and stream offsets count from 0.
+3. Each end sends a probe over UDP, the dialer first. It uses datagrams once the reply has arrived
+   within 50 ms. `ProbeHeader` has the layout of both.
+
+A record is the header below and its payload. A datagram is a sequence of segments, each the
+receiver's token, the same header and its payload. All integers are little-endian, and times count
+units of 250 us.
+
+| Field | Bytes | Content |
+| --- | --- | --- |
+| `offset` | 8 | Of the payload in the sender's stream |
+| `ack_offset` | 8 | The number of bytes that the sender has received |
+| `payload_bytes` | 4 | |
+| `flags` | 1 | 1: acknowledgement request. 2: repair request. 4: probe. 8: probe reply. 16: resent. 32: the sender has missed a datagram within 10 s |
+| `process_spacing` | 1 | The spacing of the sender's event loop |
+| `path_spacing` | 1 | The greater of both ends' spacings, which the sender applies |
+| `ack_age` | 1 | 1 plus the time since the sender last received a byte, or 0 if that does not fit. It is subtracted from a round trip |
+
+- A write uses UDP if every record is acknowledged, and at most 16 KiB would be unacknowledged. With a spacing, or
+  without offload, it must also fit two datagrams, each at most TCP's segment size and 8 KiB. Otherwise it is a record,
+  which first repeats the unacknowledged bytes. The receiver skips what it has. Reaching the 16 KiB
+  three times without a delivered datagram counts as a loss.
+- After 30 s without a record, the next write is a record. TCP keepalives start after 45 s,
+  and three lost ones reset the connection.
+- A datagram requests an acknowledgement, unless it is the first to carry a requested one. The
+  receiver adds it to its next write, or sends it alone after 40 ms. So a request and its reply are
+  two packets: if either is lost, the requester's timer expires.
+- A client's one-way requests, whose loss a node recovers from, request their acknowledgement only if
+  nothing follows within 4 s.
+- On a gap in the offsets, an end resends its unacknowledged bytes as datagrams with a repair request,
+  and the other end answers with its own. A gap, or resent bytes that are new, count as a miss. While either
+  process has a recent miss, an end also does that when an acknowledgement is late, with backoff; one-way
+  requests wait for no 4 s; and writes of up to 16 KiB use UDP. None of this applies with a spacing, or without bit 1 of the probe's `features`.
+- After 130 ms without a requested acknowledgement, or on any other gap, an end sends a record
+  with a repair request. The other end answers with a record, and both return to step 3 after the
+  delay given above.
+- With a spacing, the 40 and 50 ms above grow by 6 times the spacing, and the 130 ms by 12 times. A
+  record shares no packet, so a connection spaces its records by the spacing times the number of
+  connections to that process, at most 6.
+
+`src/runtime/hybrid_stream.h` and `packet_pacer.h` implement these rules. The journal has the measurements of
+the protocol and of the spacing.

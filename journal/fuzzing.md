@@ -72,3 +72,79 @@ read. The transcript caught its first change within minutes: a field added to `D
 A short run of `log_records` allocated 334 MB: the bit set that speeds up `BucketPins` grew to the
 bucket ID of a record with a valid checksum. It now has a fixed size. The first chunk of a copy could
 likewise reserve the whole announced image, and now reserves at most 4 MiB ahead.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Targets
+
+The targets in `tests/fuzz/targets` run under libFuzzer, ASan and UBSan (the `fuzz` preset, with
+clang). Each generates its own seeds.
+
+```sh
+scripts/run-fuzzers                   # 2,000 inputs for each target, from a fixed seed.
+scripts/run-fuzzers 600 peer_channel  # 600 s; the corpus is kept in build/fuzz/runs.
+PAIRKV_FUZZ_TARGET=peer_channel build/fuzz/bin/pairkv_fuzz FILE   # Repeats a failure.
+```
+
+A crash, an input that takes 60 s and an allocation of 256 MiB fail every target.
+
+| Target | Input | Further property |
+| --- | --- | --- |
+| `resp_request` | RESP requests | The commands do not depend on how the stream is split. |
+| `resp_reply` | RESP replies | A reply without its last byte is incomplete. |
+| `resp_server` | Two RESP connections to a simulated cluster | The replies parse, and the cluster still commits. |
+| `handshake` | Bytes to a node's and a controller's port | |
+| `client_channel` | A client's frames to a node | The cluster still commits. |
+| `peer_channel`, `bulk_channel` | A node's frames to a node that has running transactions | |
+| `control_channel`, `admin_channel` | Frames to the controller | |
+| `control_agent` | A controller's frames to the nodes | |
+| `client_library` | A node's frames to a client | Every call ends. |
+| `map_deltas` | Packed cluster maps | The map survives packing. |
+| `log_segments`, `log_records` | Log files, as bytes or with valid checksums | A second recovery gives the same buckets. |
+| `log_entries`, `bucket_image` | Entries and images | A rejected entry changes nothing, and a copy equals its source. |
+| `operations` | Transactions for the evaluator | The results equal those of running the operations one by one. |
+| `script_source`, `script_libraries`, `script_reply` | Lua sources, the input of their libraries, and their replies | Only declared keys are written, and the reply is one RESP value. |
+| `controller_state` | The controller's stored deltas | A checkpoint of the state loads. |
+| `archive_segments`, `archive_payloads`, `feed_time` | Feed archives, as bytes or with valid checksums, and typed times | Positions ascend, and a second recovery gives the same one. |
+| `history_file` | History files, through the checker | |
+
+After fixing a failure, save its input as `tests/fuzz/regression/inputs/TARGET.DESCRIPTION`. The
+`fuzz_regression` test runs those files in every preset. It also runs each target on its seeds and on
+300 random mutations, without coverage feedback but much faster for the targets with a cluster:
+
+```sh
+PAIRKV_MUTATION_COUNT=40000 build/release/bin/fuzz_regression_test --gtest_filter='*/peer_channel'
+```
+
+A failure leaves its input in `TARGET.failed_input`. Peers with the cluster password are trusted, so
+their targets look only for crashes and hangs, not for wrong data.
+
+### Format compatibility
+
+`tests/compatibility/version_1` to `version_4` hold data of each format version.
+Each `backup_version_N` holds a backup, the third with a feed archive. The interrupted commit of version 2 has one round.
+
+| Fixture | Content | Test |
+| --- | --- | --- |
+| `node0` to `node2`, `controller` | The logs and the etcd keys of a cluster that stopped during a commit: strings, a hash, an expiry time, a token, prepared writes, a decision and results | A cluster starts from them, returns the values and finishes the commit. |
+| `transcript.txt` | A sample of each native frame except `Refusal` and the Protobuf messages, each log entry, and two images | The current code encodes the same bytes. |
+
+Never rewrite the fixtures of a released version. For a new version N, run
+`build/release/bin/pairkv_write_fixtures tests/compatibility/version_N` and keep them all.
+
+### Upgrades
+
+`tests/integration/test_upgrade.py` starts a cluster of release 0.2.1 and restarts every process
+onto the new one, while the chaos workloads of both versions use the same keys.
+`scripts/build-previous-release` builds each release once from its commit. In a checkout without the
+commit these tests are skipped, which fails the run if `CI` is set.
+
+| Test | Expected |
+| --- | --- |
+| The rolling restart of the runbook, with an old or a new gateway | No failed request through the gateway, each resent token replays its result, and no violation |
+| Crashes of one to three nodes in a mixed cluster, with the controllers upgraded first or last | No violation; each version recovers the other's log |
+| A cluster with `--max-format-version 4` | Its nodes and controllers roll back. Without the flag it reaches format version 5 |
+| `test_old_programs.py`: processes of earlier releases | A node exits with the reason, and changes no file of its old directory. A controller stays a standby. A client or a rolling upgrade from before 0.2.1 is refused |
+| `test_cold_upgrade.py`: a start or `backup recover` on the disks of 0.1.3, 0.2.0 and 0.2.1. `PAIRKV_RETIRED_RELEASES=0.1.0` selects that release | Values and tokens are whole, also after a crash or with a node down |

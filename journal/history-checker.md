@@ -84,3 +84,89 @@ and `pairkv chaos` checks in rounds.
 
 All processes share 127.0.0.1, so a rule could not tell who dialled a connection. `--source-host`
 gives each server its own source address; its listening ports identify the other direction.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Faults
+
+| Name | Effect |
+| --- | --- |
+| `kill` | SIGKILL for one node, then a restart |
+| `pause` | SIGSTOP for one node, then SIGCONT |
+| `empty-disk`, `old-disk` | One node restarts without its data, or with an earlier copy of it |
+| `kill-several` | SIGKILL for two nodes or all of them at once; their disks stay |
+| `controller`, `etcd` | One to three of them are killed or paused; half the time a node is killed meanwhile |
+| `zone` | One of the `--zones`, or else one node, is killed or paused with its controller and etcd member |
+| `partition` | One node is cut off from everything |
+| `partition-servers` | One node is cut off from the other servers, but clients reach it |
+| `partition-one-way` | The packets to one node, or from it, are dropped |
+| `partition-link` | The packets between two nodes are dropped, in one direction or both |
+| `partition-zone` | A zone with its controller is cut off from one other zone or from all; clients and etcd reach it |
+| `partition-controller` | One to three controllers are cut off, and a node is killed meanwhile |
+
+Faults and the gaps between them last up to `--max-fault-duration` (6 s). Every bucket has two copies
+again before the next fault, so no fault destroys both. SIGKILL keeps unsynced writes; the simulator
+covers their loss.
+
+Partitions are nftables rules in a network namespace that the command creates for itself, so the
+machine's firewall is not touched. They need `nft`, `ip`, and either root or unprivileged user
+namespaces. To partition a cluster from `pairkv bench`, create the namespace yourself:
+
+```sh
+unshare -rn sh -c 'ip link set lo up
+  pairkv cluster up --dir D --nodes 8 --node-flag=--source-host=127.1.0.{id}
+  pairkv bench --dir D --faults partition
+  pairkv cluster down --dir D'
+```
+
+### Workload
+
+Half of the calls use the native client, and half use RESP on a random node. A transaction mixes up
+to three kinds of write. The simulator runs the same workload.
+
+| Calls | What they expose |
+| --- | --- |
+| Appends of unique elements to lists | Lost, repeated and reordered writes, without relying on versions |
+| Sets and deletes, with and without version checks | Stale reads, lost updates, deleted values that return |
+| `Client::Update` on hot keys, with its reads or with cached versions | A commit that is based on a stale or uncommitted value; votes reused for other operations; a provisional version in a final result |
+| Unconfirmed reads | An uncommitted value; a stale failure |
+| Guarded transfers, and reads of all accounts | Partial transactions, repeated increments, ignored guards |
+| Hash fields, read and replaced | Lost field changes |
+| Keys with a TTL of 1 to 512 ms | Values that return after they were seen expired |
+| Tokens, resent through other clients, also concurrently | Double application, differing replays |
+| The transactions without a version check, as scripts (`--script-percent`) | The same faults in scripts, through both protocols |
+| Try-once writes of keys that no other call uses | Conflicts between disjoint writes |
+
+### Violations
+
+| Anomaly | Meaning |
+| --- | --- |
+| `dependency_cycle` | No serial order respects both the reads and real time |
+| `failed_write_visible` | A read returned what only a failed call wrote |
+| `unexplained_value` | A read returned what no call wrote |
+| `duplicate_write` | One write applied twice |
+| `divergent_values` | One version has two values, or two lists are not prefixes of one another |
+| `internal_read` | A transaction's reads contradict each other or its own writes |
+| `wrong_check_result` | A check passed or failed against the value that it saw |
+| `wrong_increment` | An increment was lost or applied twice |
+| `replay_mismatch` | Two calls with one token had different results |
+| `not_conserved` | The accounts do not add up |
+| `false_conflict` | A call got `conflict` within 50 ms although no other call used its keys |
+| `provisional_result` | A provisional version in a result that is not the input of a `Client::Update` attempt |
+| `outage` | A native call failed although it started more than `--max-outage` (2 s) after a fault |
+
+For faults of the control plane or of both members of a pair, the outage bound counts from the
+repair. `check-history` does not check outages. A cycle is printed as its calls, here a stale read:
+
+```
+dependency_cycle: each of these must precede the next, and the last one the first
+  [6..7 us, clock 0] committed get(x)=1@v1
+    read x before the next one wrote it
+  [2..5 us, clock 0] committed set(x, 2)=1@v2
+    ended before the next one started
+```
+
+The checker reports no violation in a valid history. It can miss one whose only evidence is a value
+that several calls wrote, a delete of an unknown version, or an increment with an unknown outcome.

@@ -62,3 +62,17 @@ brought the busiest node down to 0.243. The ratio of the throughputs did not cha
 
 One part stayed. The rebalancer undid the swaps, since it takes the first bucket of a pair, and
 could likewise move a bucket back to a slow node. It now skips contended buckets except in a drain.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Contended buckets
+
+Versioned trades on one key run one at a time, so even a mildly slow node makes many of them late. A
+primary reports each bucket that grants 15 or more reservations per second. If a member's delay has
+exceeded the median by 1.5 ms over about 8 s, a partner that is about as fast as the median replaces it.
+
+At most five such moves start per second, and the interval between the moves of one bucket doubles
+from 1 s to 256 s. Other planned moves leave these buckets alone, except in a drain. The counter is
+`controller_hot_bucket_moves`, and `--drain-slow-nodes false` turns this off too.

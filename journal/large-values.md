@@ -100,3 +100,31 @@ On an idle cluster the p99 is still three to four times its usual value. These p
 
 A record that adopts the upload's buffer, and an undo record that adopts the old one, would remove most of those on the
 nodes. I did not measure how much of the remaining wait they cause, and how much the longer batches do.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Large values
+
+A request, reply, prepare or vote above 128 KiB travels in fragments of 16 KiB. A window keeps about
+4 ms of them in the network, and other messages overtake them.
+
+Neither the batches of a link nor those of a log can overtake each other. So a primary first *uploads* the
+large values of a write: it commits them in parts, as entries that change no key.
+Then it runs the write, whose entry refers to the uploads.
+
+```
+client            primary            backup
+  |-- fragments --->|                  |
+  |                 |------ part ----->|    small writes share these batches and syncs
+  |                 |<------ ack ------|
+  |                 |       ...        |
+  |                 | runs the write   |
+  |                 |-- part, entry -->|
+  |                 |<------ ack ------|    after both syncs
+  |<---- reply -----|                  |
+```
+
+Each link commits one part at a time. A part has at least 128 KiB, and grows while its commit takes less
+than 1.5 times the link's fastest one. A write therefore takes up to 32 commits.

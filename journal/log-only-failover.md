@@ -10,7 +10,7 @@ behind", because a crash of the survivor "leaves acknowledged writes on a node t
 and a stale base on another". That was the wrong conclusion from a true statement: the two parts
 together are a complete copy, as in Harp. The work is in keeping them joinable.
 
-A fails, B survives, C is the new backup. [docs/failover.md](../docs/failover.md) has the result.
+A fails, B survives, C is the new backup. [docs/internals.md](../docs/internals.md#failover) has the result.
 
 ## The hard part: A's unacknowledged entries
 
@@ -137,3 +137,123 @@ image. Ten of those buckets rolled back.
 | The search of a link's unacknowledged batches for a role swap | The queue above has those entries |
 
 `34557e2` has all three.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Terms
+
+When a member of a pair fails, its buckets serve again after one write to etcd and one round trip,
+whatever they hold. The new backup starts with only the end of the log, and the rest follows in the
+background. controller.md says how a failure is detected.
+
+| Term | Meaning |
+| --- | --- |
+| Epoch | A numbered period in which one pair serves a bucket. Its *marker* is its first log entry |
+| Holders | The last pair whose epoch was activated |
+| Source, target | The member of a new epoch that has the bucket, and the one that receives it |
+| Image | A snapshot of a bucket: values, locks, prepared writes, decisions and request results |
+| Stable | Synced on both members |
+| Suffix | The entries of a bucket's log after some position |
+| Log-only backup | A backup that stores a suffix and no image. It syncs, acknowledges and confirms like any other |
+| Early backup | The log-only backup of an epoch that may serve before its activation |
+| Base | The failed member. Its copy and the suffix together are a complete copy |
+| Preimage | The whole value of a key before a write that changes only a part of it |
+| Spare copy | A complete copy on another node that the suffix also continues, such as that of a replaced backup whose image had just arrived |
+
+### The steps
+
+A fails, B survives, and C is the new backup.
+
+```mermaid
+sequenceDiagram
+    participant K as Controller
+    participant A as A (failed)
+    participant B as B (survivor)
+    participant C as C (new backup)
+    K->>B: epoch e+1 is stored, with C as its early backup
+    Note over B: stops acting in epoch e,<br/>appends the marker
+    B->>C: suffix from the last stable position
+    C-->>B: synced
+    Note over B,C: the bucket serves on two machines
+    B->>K: ready, with A as the base
+    K->>B: the activation is stored: B and C are the holders
+    B->>C: image, paced
+    C->>K: complete and synced
+    Note over A: keeps its copy until it returns,<br/>for at most 5 minutes
+```
+
+Every operation needs both members, so B alone ends epoch e. No write is ever acknowledged on one
+machine.
+
+Only the first epoch of a failover serves before its activation. Since the controller cannot know
+whether it did, any source other than B must first take C's entries. Every other epoch waits for its
+activation, which is a second write to etcd.
+
+### Why one lost disk loses nothing
+
+```
+                     last stable position      marker e+1
+                              |                    |
+A, the base       ============|====xxxx            |             x: never reached B
+B, the primary    ============|====================|=========>
+C, log-only                   |====================|=========>
+```
+
+Until C has its image, B is one complete copy, and A with C's suffix is another.
+
+| Rule | Reason |
+| --- | --- |
+| Both members keep the entries that are not known to be stable | The survivor's suffix must start at a position that the base has |
+| A primary keeps an *undo record* for each such entry, also across restarts and compaction | As the base it must take back the entries that its backup never received, because the next epoch may have reported them as not applied |
+| A batch names the backup's process, and no other acknowledges it | A restarted backup may lack what it acknowledged from memory |
+| The channels between two nodes join one process of each | A replaced process may still run, and its successor must not take its acknowledgements |
+| The base keeps its copy while the backup is log-only | It is half of the second copy |
+| A node keeps and reports a spare copy for as long | The base may have lost its disk |
+| Only a holder that has not restarted starts a log-only backup | Any other source sends the whole image before the bucket serves |
+| That holder has missed no epoch since the route got a base | The base may have been that epoch's source, and copied a marker that the holder's log lacks |
+
+### A second failure
+
+| While C is log-only | What happens | The bucket |
+| --- | --- | --- |
+| C fails | The next target gets the suffix from the same position | Serves after another failover |
+| B fails or loses its links, and A is reachable | A takes C's suffix, and sends a new backup the image | Serves after that copy, or when B answers again |
+| B restarts with its disk | B takes C's suffix, and sends the image | Serves after that copy |
+| B and A are both down | | Refuses until either returns with its disk |
+| B and C are both down | | Refuses until both return, or for 10 s after either returns with a proven log. C also needs A |
+| A loses its disk | The image arrives as usual | Keeps serving |
+| A and B lose their disks | A spare copy takes C's suffix | Is lost if there is none. A forced recovery keeps C's writes |
+| B and C lose their disks | | Is lost |
+
+`pairkv status` counts the buckets that await an image, and `pairkv admin safe-to-stop` refuses for
+their nodes.
+
+### Recovery from the suffix alone
+
+C's suffix determines the whole value of each key that B and C have written.
+An append, or a change of a hash field or a TTL, carries the key's preimage unless the suffix has it.
+B also starts the epoch with its prepared writes, and the values that were being changed when A failed.
+If those exceed 2 MiB in a bucket, C gets the image before that bucket serves.
+
+| Preimages of one write | The write |
+| --- | --- |
+| Up to 128 bytes | Runs at once |
+| Up to 1 MiB | Waits while they and the link's queue exceed 1 MiB, or while suffixes have used half of their limit |
+| Larger | Waits for the image, and may time out |
+
+`admin recover-bucket` and `backup recover` apply the suffix to the greatest complete copy, or to an empty bucket.
+They skip a partial write without a preimage, so no key gets a value that it never had.
+
+### A node that returns
+
+The primary keeps the entries that the base lacks. When the base answers again, it takes back its
+unacknowledged entries, receives the others, and becomes a member again in a new epoch. A wrong
+suspicion therefore costs two epochs and almost no bytes.
+
+A bucket is sent whole instead if its changes exceed half of its size, if it has entered another
+epoch meanwhile, or if the node was away for more than 5 minutes, was drained or lost its disk.
+
+If both members restart, the one with the longer log sends its image, which must fit beside the other's copy. For a bucket above a 16th of the
+memory limit it sends only the missing entries, if they are below a 32nd of the bucket.

@@ -46,3 +46,51 @@ front end's own limits on large replies, so the first row is not this change's g
 
 While a node refuses clients, `pairkv status` cannot ask it either, and reports the cluster as degraded.
 The name lookups are tested only against a lookup function that blocks, not against a real name server.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Fairness
+
+| Resource | Rule in each loop iteration |
+| --- | --- |
+| Input | A connection gets slices of 1 ms. After 4 ms, further connections join a round-robin backlog, which gets 4 ms of its own. `input_postponements` counts that. While waiting connections hold 8 MiB in all, each reads only 4 KiB at a time. |
+| Output | Every output of up to 32 KiB is sent. Larger ones take turns, with 512 KiB each and 2 MiB together. |
+| Exempt | Connections between nodes and to the controller, so that a busy node is not taken for a failed one |
+
+### File descriptors
+
+A server raises its limit on open files to the hard limit, and divides it.
+
+| Share | Used for |
+| --- | --- |
+| The first three quarters | Anything. Further clients are refused with an error. |
+| The last quarter | Connections to and from other nodes, controllers and HTTP, and files |
+| The last 64 | Only files, such as the log |
+
+### Before authentication
+
+A connection has 5 s for the native handshake, or 10 s for `AUTH`. Until then it is read 4 KiB at a time,
+and these limits apply to the native and RESP ports of a process together.
+
+| Unauthenticated | Limit | A further one |
+| --- | --- | --- |
+| Connections | 8,192. Once three quarters of the descriptors are in use, also a 32nd of the descriptors | Closes the oldest, once that is 100 ms old |
+| TLS sessions | 256 | Waits, and closes the oldest once that is 4 s old |
+
+The event `unauthenticated_connections_evicted` counts those closes. On every port, a ClientHello above
+16 KiB closes its connection, and so do more than 16 TLS key updates in one read.
+
+Each loop iteration starts TLS handshakes for about 1 ms, after its other input, and skips peers that have closed.
+
+### Host names
+
+Each new connection looks its name up. If no name server answers within 20 ms, or the lookup fails for
+now, it uses the name's last addresses. A node looks up every other node's name when it joins, so a
+later failover needs no name server.
+
+### Reconnecting
+
+When a node returns from a partition, it and its peers replace the connections that are still waiting
+for a TCP retransmission. `stalled_peer_channels` counts those.

@@ -102,3 +102,110 @@ Random seeds find the first five at once, so those are also in `PlantedBugTest`.
 | A bucket forgets before the home's entry is durable | 1 of 400 |
 | A replaced home aborts on a no vote | 0 of 1,000 |
 | A read does not wait for an abort entry | 0 of 1,000 |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Properties and mutations
+
+`model/commit.pml` is a [spin](https://spinroot.com) model of one transaction across two buckets,
+each with three nodes. It covers the commit protocol, replication, fencing, inactive and active
+epochs, the choice of a source, restarts that lose unsynced entries, one empty disk for each bucket,
+lazy entries that a backup acknowledges from memory, lost, repeated and delayed
+messages, and a client that resolves its request.
+
+```sh
+model/check                           # No counterexample.
+model/check MUTATION_FORGET_EARLY     # Expects a counterexample, and prints it.
+model/check -DMAX_VIEW_CHANGES=1 -DMAX_RESTARTS=1
+```
+
+With two view changes and two restarts in all, the exhaustive search visits 20.5 million states in
+78 s on one core of a busy machine, and needs 2.5 GB. Every primary may answer a read in every state.
+
+| Property | Assertion |
+| --- | --- |
+| Atomicity, durability, no stale read | Once a reply or a read has shown the commit, no read of either bucket returns the old values. |
+| "Aborted" and "not applied" are final | No client sees both one of them and the commit, in either order. |
+
+Each mutation removes one rule, and has a test that expects a counterexample.
+
+| `MUTATION_` | Change |
+| --- | --- |
+| `UNLOCK_ON_TIMER` | A participant aborts without a decision. |
+| `FORGET_EARLY` | The home drops its decision before the acknowledgement. |
+| `ACKNOWLEDGE_UNSYNCED_DECISION` | A participant acknowledges before its commit entry is committed. |
+| `ONE_PARTIAL_VOTE` | The home takes the partial vote of a participant's primary for a whole one. |
+| `ANNOUNCE_BEFORE_DURABLE` | The home announces a decision that is not committed. |
+| `ANSWER_FROM_OLDER_EPOCH` | A primary of an epoch before the attempt's answers "abort". |
+| `ANSWER_FROM_INACTIVE_EPOCH` | The source of an inactive epoch answers "abort". |
+| `NO_FENCING` | A backup acknowledges batches of an epoch that it has left. |
+| `NO_READ_CONFIRMATION` | A primary answers a read without its backup. |
+| `NO_CHANNEL_FENCING` | A request can run after its resolve was answered. |
+| `ACKNOWLEDGE_BEFORE_SYNC` | An entry counts as committed when both members have it in memory. |
+| `UNCONFIRMED_LAZY_COMMIT` | A lazy entry counts as committed after a sync by a backup that has restarted. |
+| `TRUST_RESTARTED_NODE` | A restarted holder becomes the source although the other has a greater copy. |
+
+`model/update.pml` covers one `Client::Update` with up to three requests, while three other writes and
+two failovers hit its key. A bucket is one log with a committed prefix there. It asserts that the
+function of a committed update saw the value that it replaced, and that the participant holds the
+operations of that request. `model/check update.pml [MUTATION]` visits 7.0 million states in 20 s.
+With `-DHAS_PENDING_WRITER` it has two requests, and may read another trade's value before its decision.
+
+| `MUTATION_` | Change |
+| --- | --- |
+| `PROVISIONAL_IGNORES_EPOCH` | A provisional version passes its check after a failover. |
+| `READ_UNCOMMITTED` | An unconfirmed read returns a value that is not committed, with its plain version. |
+| `INHERIT_MISSING_VOTE` | A retry counts a vote that has not arrived. |
+| `RESERVE_WITHOUT_ENTRY` | A pending value is read with a version that another write can get. |
+| `PUT_BELOW_STORED_VERSION` | A pending writer keeps its reserved version after a later write of the key. |
+| `REUSE_CHANGED_VOTES` | A retry takes the votes for other operations. |
+| `REUSE_RELEASED_VOTES` | A retry takes the votes of an attempt that has released its locks. |
+| `COMMIT_RELEASED_ATTEMPT` | Such an attempt commits without another prepare round. |
+| `ABORT_IDLE_ATTEMPT` | The home answers "abort" for an attempt that awaits its retry, and keeps its votes. |
+
+`model/one_round.pml` covers one one-round commit and its recovery, with three failovers of its two
+buckets. Every replaced primary keeps running. It has the assertions of `commit.pml`, also for a read
+that the client has confirmed at the backup. `model/check one_round.pml [MUTATION]` visits 1.1 million
+states in 9 s; `-DBUCKET_COUNT=3 -DMAX_FAILOVERS=2` visits 3.5 million.
+
+| `MUTATION_` | Change |
+| --- | --- |
+| `ABORT_ON_TIMEOUT` | The client aborts without a refusal. |
+| `SEND_PREPARES_LATER`, `PREPARE_FOR_INACTIVE_EPOCH`, `PREPARE_IN_LATER_EPOCH` | A prepare can run in an epoch after the one that voted no. |
+| `NO_VOTE_WITHOUT_FENCE`, `ABORT_ANSWER_WITHOUT_FENCE` | It can run in the same epoch. |
+| `REPLY_BEFORE_COMMITTED`, `YES_VOTE_BEFORE_COMMITTED` | A prepare counts although a failover can drop it. |
+| `VOTE_IGNORES_OUTCOME` | A bucket that has committed votes no. |
+| `OUTCOME_OMITS_RESULTS`, `HOME_ANSWERS_ITSELF` | The home commits a token without the results of every bucket. |
+| `FORGET_ON_ALL_PREPARED`, `ANNOUNCE_UNSYNCED_OUTCOME` | A bucket drops its outcome record while a later home may still ask for its vote. |
+| `HOME_FORGETS_EARLY`, `UNSYNCED_ACKNOWLEDGEMENT` | The home drops its record while another bucket may still ask for it. |
+| `LAZY_COMMIT_BY_RESTARTED_BACKUP` | A commit entry counts as durable although a restart and an empty disk can lose it. |
+| `UNCONFIRMED_NO_VOTE`, `UNCONFIRMED_ABORT_ANSWER`, `UNCONFIRMED_ABORT_DECISION`, `UNCONFIRMED_ACKNOWLEDGEMENT` | A replaced primary sends that message. |
+| `READ_IGNORES_ABORT_ENTRY` | A replaced primary answers a read after a home that has forgotten told it to abort. |
+
+`model/failover.pml` covers the failover of one bucket to a log-only backup, with early
+epochs, lazy entries, restarts, a lost disk, and late routes and copies. After every change to a disk it asserts
+that the loss of either holder's disk would lose nothing. `model/check failover.pml [MUTATION]` searches three
+nodes and three epochs; `-DNODE_COUNT` and `-DMAX_EPOCH` widen that. With `-DOLD_DISK_NODE=N`, the disk of node N
+may return to any earlier state without the controller noticing. A spare copy needs four nodes and four epochs.
+
+| `MUTATION_` | Change |
+| --- | --- |
+| `ACKNOWLEDGE_FROM_ANY_INCARNATION`, `STABLE_BEFORE_SYNC` | An entry counts as stable although the backup's disk may lack it. |
+| `START_AT_OWN_POSITION`, `ADVANCE_START_OF_BASE` | The suffix starts at a position that the base may lack. |
+| `KEEP_TAIL_OF_BASE`, `COMPACT_WITHOUT_UNDO`, `IRREVOCABLE_MARKER` | The base does not or cannot take back its unacknowledged entries. |
+| `BASE_DROPS_ITS_COPY`, `REPORT_UNSYNCED_IMAGE` | The base is released before the image is durable. |
+| `BASE_WITHOUT_SUFFIX`, `SEND_SUFFIX_WITHOUT_FENCE`, `COMPLETE_HOLDER_SENDS_NOTHING` | A source recovers without all of the other holder's entries. |
+| `SERVE_EARLY_WITH_ANY_BACKUP`, `IGNORE_EARLY_BACKUP` | The next source may lack the writes of an early epoch. |
+| `OFFER_BASE_AFTER_MISSED_EPOCH` | A source that has missed an epoch names a base whose copy its suffix does not continue. |
+| `ANY_COPY_IS_SPARE` | A copy from before the base's first epoch becomes a source, although the suffix does not continue it. |
+| `TRUST_RESTARTED_EARLY_BACKUP` | The disk of a restarted early backup is not compared with the survivor's. |
+
+`model/script.pml` covers scripts, and `model/feed.pml`
+the order of the feed.
+
+The models check safety only. They leave out the order of a reservation's queue, shared locks,
+unlocked reads, several participants of a two-round commit, forced recovery, planned moves,
+result expiry and controller elections. Nothing checks mechanically that they match the code,
+so change both together.

@@ -98,3 +98,41 @@ Heartbeats still count, since they include the disk, and loopback has no such sa
 On 40 machines the median node reported 1.2-1.5 ms, and the worst 6-10 ms over a whole run. In the two runs whose slow logs I attributed, no server made more than 94 trades late, and
 none for more than 2 s; three quarters of the slow hops were on load machines. [Those runs](time-breakdown.md#version-021-on-the-same-machines) differ from 0.2.1 in
 much else, so they do not show this change's own gain. Two of the three reached the limit of eight exclusions.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Slow nodes
+
+Each node has one *score*. A heartbeat's *delay* is its round trip above that node's least one, plus the
+age of the node's pending sync, plus the time for which a quorum had already suspected it. The
+*threshold* is three times the 75th percentile of all nodes' delays, and at least 5 ms. A zone with over a
+fifth of the nodes is also compared with the other zones alone, with at least 15 ms.
+
+| The score | When |
+| --- | --- |
+| Rises with the delay above the threshold, of which up to 45 ms count | A delay of 45 ms adds 1 in about 0.2 s, and one of 2 ms above the threshold in 4 s |
+| Rises twice as fast with the *machine delay* above its own such threshold | The node reports the median queueing delay of its datagrams to other hosts. A slow controller does not affect it |
+| Rises by 0.6 | The node answers again after an eviction |
+| Falls by 1 in 50 s | Always |
+
+At 1 the node is *slow*: `status` names it, in a cluster of any size, and it gets no planned move. It is
+also *excluded*: its score is set to the maximum of 3, its buckets fail over, and it gets none until the
+score is 0. That takes 150 s after its last delay, and outlasts a restart of the node or the controller.
+
+- At most a fifth of the nodes are excluded; one in a cluster of 3 to 9. The others need room for their
+  load and data. A zone of which most nodes are slow is excluded beyond that, if two other zones
+  remain with most nodes. At the limit, a slow node replaces one that has been healthy for 50 s.
+- Delays do not count while the node's log grows by more than 8 MB/s (32 for the machine delay), in the first 0.5 s after it comes
+  up, or while `faults` exceeds that limit. Nor does a heartbeat that is 100 ms late although the node's
+  partners hear it: it has lost a packet.
+- A node with 1.5 times the median's requests, and over 20,000 per second, is overloaded. Only its syncs count.
+- If several clients (2, and 5% of a partner's) report for about 0.5 s that a node does not answer them, it
+  swaps roles with its backups for 150 s. No server can verify such reports, so they exclude no node. While its
+  heartbeats are prompt, neither the limit nor the growth of its log prevents the swap. A pair of two such
+  nodes gets another member.
+- A heartbeat's round trip counts only above twice the queue of the node's own copies.
+- The age of a sync counts only above what is normal among the nodes that write, plus the time of the node's
+  unsynced images at 8 MB/s.
+- With `--drain-slow-nodes false`, `status` still names a slow node, but it keeps its buckets.

@@ -105,3 +105,47 @@ so **the fix is not shown to cure the collapse or the reconnect on 200 nodes.**
 | Seeds 30013340 and 30020845 of `52715a2` | A contended call ended `unavailable` without a fault. After a fenced attempt it took every lock of that home for its own stranded one. Fences need no fault, unlike the aborts for which that rule was made | A conflict names the sequence of a one-round owner |
 | The audit: 3 of 10,138 sequences | A write conflicted with a transaction that had returned a failed check. That one's later prepare was still waiting for a lock, and took its own afterwards | A failed check waits for every vote |
 | Review | Two primaries that were cut off from each other could still commit, so nobody reported the link. Their records grew without bound, and a dead client's locks stayed | Recovery reports a primary that stays silent |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### One round
+
+The transaction has committed once every bucket has committed its prepare. No further entry decides it.
+
+```mermaid
+sequenceDiagram
+    participant C as Client
+    participant H as Home
+    participant P as Other bucket
+    par at the same time
+        C->>H: operations, and the list of buckets
+        Note over H: lock, evaluate, commit a prepare
+        H-->>C: vote
+    and
+        C->>P: operations
+        Note over P: lock, evaluate, commit a prepare
+        P-->>C: vote
+    end
+    Note over C: all votes are yes, so the call returns
+    C->>H: outcome
+    C->>P: outcome
+    Note over H,P: apply and unlock
+```
+
+After a refusal the outcome is an abort. Each bucket keeps a record of the commit until the home's commit
+entry is durable, and the home keeps its own until the others have dropped theirs.
+
+| Situation | What happens |
+| --- | --- |
+| The client misses a vote | It asks that bucket's current primary whether it has prepared. It never aborts on a timeout |
+| A lock is in a write's way, or its outcome is overdue | The bucket asks the home, which asks every bucket for its vote and announces the outcome |
+| A bucket is asked before it has prepared | It refuses that prepare from then on, so the attempt aborts and the client retries |
+| A bucket fails over before its vote | The keys in the other buckets stay locked until it serves again. So a pair that is known to be unresponsive gets no further prepares of this form |
+
+### Overdue outcomes
+
+After a failure that may have lost an outcome, a bucket asks for it at once. Otherwise the outcome is
+probably only late, as all are in an overload. So the bucket first waits several times the mean lifetime
+of its node's locks, and doubles the interval after each query.

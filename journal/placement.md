@@ -69,3 +69,33 @@ of 60. One node was killed, wiped and restarted; one run each.
 | --- | --- | --- |
 | 164 | 519 ms | 2.6 s |
 | 4,096 | 402 ms | 2.5 s |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Placement
+
+- The two members of a pair never share a host label. They share a zone only if
+  no other has a healthy node with memory and at most twice the mean copy count. Planned moves separate
+  them once that changes, or after a change of labels.
+- A node has at most `--partners` partners plus 2, unless there is no other way to place a bucket.
+  The default is 8. Fewer partners fill the replication batches, and two
+  nodes that fail together are less likely to share a bucket. More partners restore the second copies sooner.
+- In a failover the new backup is a node that still has a copy, if there is one. Otherwise it is the
+  survivor's partner with the fewest other transfers, and among those the fewest buckets. Slow partners are
+  avoided, and a node without enough memory gets no copy.
+- A bucket above a tenth of a holder's memory capacity is *large*, and fails over to the node with the most room. The
+  controller plans that for each host, with room for the image twice and a tenth of the capacity to spare. Where that room
+  ends, writes that would grow the bucket get `-OOM`, and so do those of a target that is at least half full.
+  Without a controller, the last such limits stay.
+- Nodes have equal shares, unless smaller ones for the nodes with less memory let 4% more data survive the loss of any
+  host or zone. The controller then also limits each node to its share of that data.
+- The nodes of one host pair with the same 8 to 12 hosts.
+- Planned moves even out copies and primaries until no move would close a gap of 2 + 1/64 of the
+  mean. A node has 1/32 of its buckets in flight at a time (2 to 256), also when it returns. No move starts during the
+  first 2 s of a failover, or the first 10 s for which a bucket waits for a node.
+- Planned moves fill a node to at most 85% of its memory capacity, which is below its growth limit. A drain
+  exceeds that only if no other node has room.
+- After a restart of the whole cluster every bucket keeps its pair and its primary, if each node
+  returns within 10 s of the controller.

@@ -93,3 +93,79 @@ first swap is stored 6-10 ms after the verdict.
 
 The peer timeout from batch acknowledgements, and the earlier ping, were
 [reverted](node-score.md#acknowledgement-delays-were-reverted) after a run on machines.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Failure detection
+
+The controller's *verdict* that a node is down *evicts* it from its pairs. That only starts a
+view change, which is safe whether or not the node still runs. A wrong one
+costs two view changes and almost no bytes, so the controller decides quickly. The constants are in
+`src/policy/controller_tuning.h`.
+
+Each node monitors its *partners*, with which it shares a bucket, and any other node that owes it an
+answer. Every message counts as a sign of life, so a busy link carries no extra packets. The node
+pings a peer that owes an answer after two round trips (at least 8 ms), and one idle partner about
+every 12 ms. While its round trip exceeds 4 ms, it measures it at least every 100 ms. It *suspects* a peer whose ping stays unanswered for two more round trips, or whose
+connection closes, and tells the controller. The controller pings each node every 100 ms (less often
+beyond 200 nodes), and a suspected one at once.
+
+| Evidence | Decision | Delay |
+| --- | --- | --- |
+| A quorum suspects the node, and its control connection has closed | Down | One hop |
+| A quorum suspects it, and it does not answer the controller | Down | The timeout |
+| Fewer nodes suspect it, and it does not answer the controller | Down | 3 timeouts |
+| It has no partner, and its control connection has closed | Down | 3 timeouts |
+| Nobody suspects it, and it does not answer the controller | Down | 2.5 s |
+| It reports a failed disk, or a sync that has stalled for 1 s | Down | None |
+| One node keeps suspecting another, and both answer the controller | The link is *cut*: their buckets move to other pairs, and one of them gives up its primaries | 10 timeouts, at most 4 s |
+| Most nodes of a zone suspect all their partners in another, and both answer the controller | Every link between the zones is cut, and the one that has lost more nodes gives up its primaries | 160 ms |
+
+A quorum is a majority of the node's partners, and at most 3. A cut link is used again 4 s after its
+ends have heard each other, despite brief suspicions. A node that is down comes up, with the same incarnation, once it answers
+and hears its former peers; or 2.5 s after it answers.
+
+The end of a link that is cut from more hosts gives up its primaries. With two cut links it is *isolated*,
+and is the last choice as a source or a target. A pair of which neither member answers the controller keeps its
+epoch, and serves if it runs. If both members of a pair must give up their primaries, a planned move replaces one.
+If they reach no other node, they keep the bucket, and its transactions with other buckets may fail.
+
+A busy machine can keep a node's event loop waiting for longer than the timeout. So the controller also pings a
+second thread of a suspected node, on a connection of its own. If that answers, the node is down only once its
+heartbeat has been unanswered for 300 ms. A node whose copies fill its link reports their queue, and gets twice that long, up to 300 ms.
+
+Linux closes a killed process's connections only after it has freed its memory, which takes 5 ms per GB,
+or 170 ms without transparent huge pages. So each node has a child process, `pairkv-memory`, that shares
+its memory and exits just after it. `ps` shows the same memory for both, but it exists once.
+
+### The timeout
+
+The timeout is `(base + backoff) × faults`, and at most 2 s. In a healthy cluster it is 30 ms. Each term
+grows in an overload, in which failovers would only add load.
+
+| Term | Value |
+| --- | --- |
+| `base` | Six times the median node's heartbeat delay, and at least `--failure-timeout-ms` (30). Raise that if healthy machines often stall for longer |
+| `backoff` | Doubles, and gains a quarter of the stall, when a node that stalled for less than 1 s was evicted. It halves every 3 s. From 40 nodes on, it is at most the stall that one node in 20 has had within 8 s |
+| `faults` | The number of suspected links that share no host. One bad host counts as 1, however many nodes it has, and so does a silent zone once half of the cluster has answered. Above 64 nodes, each further one counts as 64 / nodes |
+
+When `base` reaches 2 s, most nodes do not answer, so the fault is probably the controller's own. It then
+evicts nobody, and reports `eviction_suspended`. Its own stalls count towards no timeout. A node without buckets
+stops counting when it stops answering. If one zone or host has most nodes, each of them is still evicted once
+a node that answers has suspected it for 300 ms.
+
+### Reading the log
+
+```
+verdict on node 3: 3 reports; first unanswered ping 49 ms ago, reported 41 ms ago; timeout 30 ms
+node 3 failed: it answered neither its partners nor the controller
+the failover of node 3 is stored after 6 ms
+8 of the 164 buckets of node 3 are activated after 11 ms
+the 164 buckets of node 3 serve again after 19 ms
+node 3 answered 1222 ms after its verdict
+```
+
+Each "after" counts from the verdict. `controller_wrong_verdicts` counts the evictions of nodes that
+had stalled for less than 1 s.

@@ -230,3 +230,39 @@ trade took 130,000 trades/s at `52715a2` (123,000-139,000), and 143,000 before i
 A closed loop that offers a key more than its capacity piles up behind that key, and its latency is
 the queue's length times the turn. After 1 s in the queue a call gets an ordinary failed check.
 Guarded trades avoid all of this.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Read-then-commit
+
+`Client::Update` reads its keys and commits if their versions are unchanged. Its reads do not confirm
+the epoch or wait for a sync, since the commit checks them. The version of such a value is
+*provisional*: it includes the epoch, so it passes no check after a failover.
+
+Of all callers that read one version of a hot key, only one can commit. If all the others retried at once,
+all but one would fail again. So the home queues them, and tells the next version to one caller at a time,
+which then has the key's *reservation*. A reservation is no lock: other writes ignore it.
+
+```mermaid
+sequenceDiagram
+    participant X as Client X
+    participant H as Home of the hot key
+    participant Y as Client Y
+    X->>H: write a, if the version is 7
+    Note over H: X is a pending writer, and awaits its votes
+    Y->>H: write b, if the version is 7
+    H-->>Y: check failed, the value is a at version 8
+    Note over Y: runs its function again
+    H-->>X: committed
+    Y->>H: write c, if the version is 8
+    H-->>Y: committed
+```
+
+Y gets X's value before X has its votes, so the key is busy for one client round trip per transaction. The
+home reserves version 8 with an empty log entry. If X aborts, no key ever gets that version, so Y's check
+fails and Y retries.
+
+The first few callers in the queue already prepare their other keys, and a retry with the same operations
+on those keeps their votes. The controller keeps such a bucket on fast nodes.

@@ -124,3 +124,45 @@ Against fake nodes that answer at once (8 nodes, 2,048 calls in flight, one clie
 a busy shared machine), three runs took 0.8 to 1.4 us of client CPU for a read and 2.2 to 4.1 us for
 a three-key write, including the caller's own work. The largest item, 16% of the profile, is the
 first access to a route in the 1 MB map. See [client-cpu.md](client-cpu.md).
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### The client in a failover
+
+| Situation | What the client does |
+| --- | --- |
+| A connection closes, or a request is older than 4 round trips (10 to 40 ms) | Long-polls two nodes outside the pair for a new route; one, while it answers, if a node has over 112 primaries |
+| A pair answers nothing for 8 round trips (at least 50 ms) | Pings the primary. If that stays unanswered too, it keeps new requests to that node in the client, and reports the node to the backup every 200 ms. A node that several clients report gives up its primaries |
+| That lasts 150 ms (or 24 round trips), and the primary is up | Asks another node to *relay* its channel to the primary. It tries the direct path again every second |
+| A route changes | Resends reads at once, and asks the new primary for the outcome of writes |
+| A process answers that the map does not name | It may belong to a copy of the cluster. Asks the known processes for the map, and accepts the new one's only if it names every connected process as current or replaced, or if the known ones all fail or stay silent for 1 s. A process that missed a restart of the whole cluster is never named as replaced, so stop it |
+| All connections have closed, or only new ones answer | The cluster may have been restored from a copy. Fetches the whole map again, and a running `Update` reads its keys again. Versions that your program keeps may repeat after a restore |
+| A participant bucket is failing over | Waits for it with a read, holding no locks |
+| A write meets a lock whose owner's home does not answer | The owner may have returned, so this is no conflict. It waits for the outcome with a read, also in `TryCommit` |
+| `Update` without a token first meets a lock on a cold key | Reads that key, which waits for the lock, and repeats with the new value |
+| `TryCommit` meets a lock from the home of one of its own aborted attempts | The lock may be that attempt's, so it retries instead of reporting a conflict |
+
+### Classes
+
+`ClientCore` (`src/client/client_core.h`) is the same logic without a thread. The RESP front end,
+the benchmark and the simulator use it.
+
+| Class | Job |
+| --- | --- |
+| `CallTable`, `CreditQueue` | Deadlines and delivery of results; admission |
+| `WriteCall`, `TokenCall` | The attempts of a write, and its token record |
+| `CoordinatedCommit` | The home and the request of an attempt in which the home decides last |
+| `WriteRequest` | One transmission of a write, and its outcome after a lost reply |
+| `OneRoundAttempt` | A commit in one round: for at most 8 buckets and 256 KiB of values, while the client has fewer than 16 requests in flight for each node and its replies take under 45 ms |
+| `ReadCall`, `ReadBatch` | Atomic reads, and from two requests in flight for each node, their confirmation at the backups |
+| `UpdateLoop`, `OptimisticUpdate` | The steps of `Update` |
+| `HomeSelector` | Choice of the coordinating bucket |
+| `Dispatcher` | Routing and resending |
+| `LargeRequestQueue`, `LargeReplyLimiter` | Flow control for large requests and replies |
+| `RequestMonitor`, `PathSelector` | The round trip, overdue requests, pings and reports; relays |
+| `RouteTracker` | Map pulls and long polls |
+| `LinkPool`, `NodeLink` | Connections |
+
+Its policy constants are in `src/policy/client_tuning.h`.

@@ -50,7 +50,7 @@ warm-ups of 4-14 s. [benchmark.md](../docs/benchmark.md) has the commands.
 | Of those, with a key on the worst node | 958 | 374 |
 
 A kill made about 240 versioned trades late, and a pause or partition 380. Most other late trades come
-from nodes that became slow, until the controller had [drained](../docs/controller.md) them. It kept
+from nodes that became slow, until the controller had [drained](../docs/internals.md#slow-nodes) them. It kept
 up to 32 nodes drained, which is its limit.
 
 After both runs and after the sweeps below, coins and items were conserved over 80M keys, and all
@@ -84,7 +84,7 @@ activation if that is later.
 
 200 nodes, 1,000 guild banks, no faults, 3-7 s for each step. Each cell is the committed ops/s in
 thousands, and the share of late trades. The instances of one event loop
-[share datagrams](../docs/datagrams.md), which separate processes cannot.
+[share datagrams](coalescing.md), which separate processes cannot.
 
 | Offered, thousand ops/s | A: versioned, 1,000 instances on 150 loops | B: versioned, 150 instances | C: guarded, 1,000 instances | D: as A, on 220 loops of another cluster |
 | --- | --- | --- | --- | --- |
@@ -143,7 +143,7 @@ One 58 s run on the 200 nodes at 300,000 ops/s with 4,000 client instances. Betw
 | Limit | Evidence |
 | --- | --- |
 | After a cold start at high load, the clients' [overload control](../docs/client.md) kept refusing calls to healthy nodes | Sweep D lost 21% at 600,000 ops/s, and the 640 machines 7-12% for 33 s. `ff7a6fc` fixes [a cause](overload.md#a-minority-of-slow-nodes) in a model, and has not run on such machines. Raise the load gradually, as in sweep A |
-| While many machines are slow, the controller [sees an overload](../docs/controller.md) and drains none | The same two runs |
+| While many machines are slow, the controller [sees an overload](../docs/internals.md#slow-nodes) and drains none | The same two runs |
 | A node that only clients cannot reach is not replaced | The five load processes that did not finish |
 
 ## One machine

@@ -47,3 +47,17 @@ solved](scaling-large-cluster.md#the-mass-reconnect) at that size.
 | Attach the delta to the heartbeat | No packet of its own, but up to 1 s stale at 1,000 nodes, and the payload would distort the round trip |
 | Nodes relay deltas in a tree | New messages, and a paused node would hide a failure from its subtree |
 | Back off a client's polls while they bring no useful news | Delays a real failover's routes too. The node knows which change is a failure; the client does not |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Distributing the map
+
+| Change | Old and new members of the bucket | Other nodes | Clients' long polls |
+| --- | --- | --- | --- |
+| A node fails or returns; a failover starts | At once | At once | End at once |
+| A failover's activations | At once | At once | End when they are 200 ms old |
+| Planned moves | At once | 48 nodes every 25 ms | End when they are 200 ms old |
+
+Until then, the old primary's rejection carries the new route.

@@ -123,3 +123,21 @@ writer. Instead, format 5 is format 4 with named trailing fields (`PAIRKV_TRAILI
 | --- | --- | --- |
 | Scripts | Deferred writes in the decision, its message, the commit entry, images, undo records and a backup's cut | Planned: `PrepareEntry::exclusive_keys` and reserved bytes as trailing fields. [Built](script-protocol.md#locks): one mutation type |
 | Commit timestamps | The trailing fields | A `timestamp` at the end of `WriteEntry`, `PrepareEntry`, `ResolveEntry`, `Vote`, `Decision` and `FinishBody`, and in the decision's layout `kFormat5`. The codec must then treat 0 as empty. The bucket's clock can be a hidden key, like the horizon |
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Tokens
+
+A token is a hidden key in the bucket that its own hash or `{tag}` selects. Its transaction checks that the key is absent and
+writes it like any other. It adds no round if its bucket also has a written key. A bucket with only the token rules out one round, because
+the loss of its vote could undo the transaction. The value needs the results of all buckets, and gets them with the outcome:
+
+| Form | The results come from |
+| --- | --- |
+| One round | The client. The token's bucket is the home, and without the client it collects them with the votes |
+| The home decides last | The decision. Above 64 KiB the home refuses, and the client makes the token's bucket the home |
+| Several tokens, from a pipeline | A *deferred write* in the decision for each token's bucket, with only its own results |
+
+A failure is final once it is stored under the token, which takes one more request.

@@ -68,3 +68,72 @@ would gain nothing.
 - **Resend instead of a new epoch.** A reset between two live members first looked like a case for
   the controller. Keeping unacknowledged batches is a few lines, since the backup already checks
   indexes, and it keeps healthy pairs independent of the controller.
+
+## Details from the manual
+
+These describe commit 0f132aa3. They left the manual when it was [shortened](manual.md).
+
+### Admitting a process
+
+Each start of a node gets the next *incarnation* and a random *tag*, both of which it writes to its log.
+
+| The new process | Result |
+| --- | --- |
+| The node's previous process still answers | Refused as a *duplicate*. Until it is restarted, it stays refused while the node is connected or a bucket needs the node |
+| The previous process's connection is open but silent | Waits for the eviction, and at least 0.6 s. At another address it is refused until that connection closes |
+| That connection has closed, or the controller has just taken over | Admitted after the eviction, or after 0.6 s |
+| It has no data, and its controllers have different cluster IDs | Registers with none of them, and logs both IDs |
+| It has copied files, and another address or list of controllers | Waits for `confirm move` or `fork` |
+| Its disk has one of the node's last 32 incarnations, with another tag | Exits: the disk belongs to a copy of the cluster, or to a history that a restore replaced. So does an old disk with an earlier incarnation, if it has a bucket's current epoch |
+| Its disk has an incarnation or epoch that the store lacks | Refused as a duplicate if most nodes have registered, and this node has since the last restart of the whole cluster. Otherwise the controller halts |
+
+### Choosing the source of a new epoch
+
+The *holders* of a bucket are its last activated pair.
+
+| Holders | Source |
+| --- | --- |
+| One is up and has not restarted | That one |
+| Both restarted | The greater copy that has the last activated epoch, if both are on disks that check out |
+| One restarted; the other came back old or empty, or was removed | As above, if the first has a proven log |
+| One is down or isolated, and the other restarted with a proven log | The restarted one, after 10 s |
+| One is down, and the other is down or restarted without that proof | None until each returns or is removed: the bucket *waits* |
+| Anything else | None: the bucket is lost, and refuses requests |
+
+If the chosen holder is a log-only backup, the source is a node with a complete copy, which
+first takes that holder's entries. After an early epoch, its two members are compared by the same table.
+The other complete copy also replaces a source that is up but isolated, unless the log-only backup has restarted without a proven log.
+A log is *proven* if at each restart it reached its clean stop or the synced position in `/dev/shm`.
+
+After a restart of the whole cluster, only the disks can show that etcd has gone backwards. So all buckets wait for a
+majority of the nodes that were up, with their data; removing one does not lower that number. A bucket with
+just one intact holder waits until every node that was up has registered or, unless it is the other holder, is removed; and for
+the others too, if only its holders have registered with data. One that was between
+two epochs or had a log-only backup waits for all but one of the former. After a takeover, a bucket with an old or
+empty holder waits until every node has registered or is evicted. `pairkv admin confirm disks` replaces a proven log and the missing nodes of a restart.
+
+A disk *checks out* if its incarnation and log position are at least the last ones that the node
+reported, and if it holds either the original files or a log that ends at a clean stop; see
+guarantees.md. A node whose disk failed the check stays
+untrusted for the buckets that it held, also after further restarts.
+
+`pairkv status` gives the reason for each bucket that does not serve. Forced recovery restarts a
+lost bucket from the greatest copy on any node, or empty. It may lose acknowledged writes. A bucket
+without a source also waits, and is not lost, while a node is down that has missed a change of its
+route, because that node may have the last copy. A former holder drops its copy only after every node that
+is up, including both members, has answered a later heartbeat.
+
+### Admin commands
+
+They need the admin role, and succeed once they are stored.
+
+| Command | Effect | Refused when |
+| --- | --- | --- |
+| Drain, undrain | Moves every bucket off the node, or allows it buckets again | The node was removed |
+| Remove | Retires the node's ID for good, and stops waiting for its copies | The node is up and not drained; or buckets may need its copies and it may still run (below) |
+| Safe to stop | Nothing | One of its buckets lacks two complete copies, or another target with memory and a working link; or a partner does not respond |
+| Force recovery | Restarts a lost bucket | The bucket is not lost, its old pair may still run, or a node that is up does not report its copies within 2 s. The refusal names the node that it waits for |
+
+A node that `status` shows as down may only be cut off. `pairkv admin remove` refuses if the node answers
+or accepts connections at its address, or runs from the `--dir` directory. While evictions are suspended,
+the controller also refuses if no node suspects it, although its connection is open or a partner responds.

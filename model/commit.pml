@@ -1,7 +1,7 @@
 /*
  * One attempt at a two-phase commit between a home bucket and a participant bucket, while both
- * change views. Each bucket has three nodes of its own. See docs/verification.md for the
- * properties and journal/model-checking.md for the abstractions.
+ * change views. Each bucket has three nodes of its own. See journal/model-checking.md for the
+ * properties and the abstractions.
  *
  * Each MUTATION_* macro removes one rule of the protocol, and must give a counterexample.
  */

@@ -2,8 +2,8 @@
  * One attempt at a one-round commit, with its recovery, while its buckets fail over. It takes the
  * result of commit.pml as given: a failover keeps the committed entries and any part of the rest.
  * Keeping none of the rest is what follows a restart of the backup and an empty disk at the primary.
- * Every replaced primary keeps running, but commits and confirms nothing. See docs/verification.md
- * for the properties and journal/model-checking.md for the abstractions.
+ * Every replaced primary keeps running, but commits and confirms nothing. See
+ * journal/model-checking.md for the properties and the abstractions.
  *
  * Each MUTATION_* macro removes one rule of the protocol, and must give a counterexample.
  */

@@ -15,7 +15,7 @@ By the code, 16,000 silent connections also made a node or a controller refuse a
 ## Fix
 
 A server tells the runtime which connections still await authentication. `AuthenticationLimiter` orders
-them by age, once for descriptors and once for TLS sessions; docs/transport.md has the numbers. A session
+them by age, once for descriptors and once for TLS sessions; docs/security.md has the numbers. A session
 is created at the first input, and a failure to allocate it closes that connection. The size of a
 ClientHello and the key updates of one read are limited.
 

@@ -164,7 +164,7 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 
 - The first looked like starvation in the lock queue, because the trace showed one outcome query per
   millisecond. The missing vote, and then the missing batch, led to the hold.
-- The second is the price of [log-only backups](../../docs/failover.md#a-second-failure): for at least 200 ms
+- The second is the price of [log-only backups](../../docs/internals.md#a-second-failure): for at least 200 ms
   after a disk is lost, its buckets serve but cannot survive the absence of the other old member.
 - For the last two, a longer timeout is no fix. A minimum window of some kilobytes would, but the
   simulator's short frames would then never be overtaken, which is what small fragments are drawn for.
@@ -226,7 +226,7 @@ None was a wrong answer. Each check had assumed something that a new mechanism n
 - Cause: A lost its disk. B began an epoch with a second log-only backup D, and while that was inactive, the first
   one, C, completed its image. The activation then made B and D the holders, again with the base A, so C's copy
   no longer counted. B lost its disk 0.8 s later in the first seed, and 5 to 8 ms before the activation in the others.
-- [A and B lost their disks](../../docs/failover.md#a-second-failure), so the outcome is the documented one. The injector had taken
+- [A and B lost their disks](../../docs/internals.md#a-second-failure), so the outcome is the documented one. The injector had taken
   the moment of C's completion for the repair of the first loss. Making it wait for the activation (`abb6da0`) hid
   the case, so that change is reverted. The loss was avoidable, since C had every write.
 - The epoch stayed inactive for 0.68 to 0.95 s in the last three seeds because the fault `freeze_map` had cut B from

@@ -1,4 +1,4 @@
-// The files of a feed archive. See docs/feed.md#format.
+// The files of a feed archive. See docs/formats.md.
 #ifndef PAIRKV_ARCHIVE_ARCHIVE_FORMAT_H_
 #define PAIRKV_ARCHIVE_ARCHIVE_FORMAT_H_
 

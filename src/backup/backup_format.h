@@ -1,4 +1,4 @@
-// The files of a backup directory. See docs/backup.md#format.
+// The files of a backup directory. See docs/formats.md.
 #ifndef PAIRKV_BACKUP_BACKUP_FORMAT_H_
 #define PAIRKV_BACKUP_BACKUP_FORMAT_H_
 

@@ -1,5 +1,5 @@
 // Runs a transaction as a script with the same effect and results, so that the checker judges both
-// alike. See docs/chaos.md.
+// alike. See docs/testing.md.
 #ifndef PAIRKV_CHAOS_SCRIPT_EXECUTOR_H_
 #define PAIRKV_CHAOS_SCRIPT_EXECUTOR_H_
 

@@ -1,4 +1,4 @@
-// Chooses the transactions of the workload. See docs/chaos.md for what each kind shows.
+// Chooses the transactions of the workload. journal/history-checker.md says what each shows.
 #ifndef PAIRKV_CHAOS_TRANSACTION_GENERATOR_H_
 #define PAIRKV_CHAOS_TRANSACTION_GENERATOR_H_
 

@@ -1,4 +1,4 @@
-// A record of what clients sent and received, and its file format. See docs/chaos.md.
+// A record of what clients sent and received, and its file format. See docs/formats.md.
 //
 //   Transaction record = DescribeCall(operations, clock_id, now_us);  // Before Execute.
 //   RecordResult(result, now_us, record);                             // In its callback.

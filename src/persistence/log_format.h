@@ -1,4 +1,4 @@
-// The on-disk format of the write-ahead log. See docs/log-format.md.
+// The on-disk format of the write-ahead log. See docs/formats.md.
 #ifndef PAIRKV_PERSISTENCE_LOG_FORMAT_H_
 #define PAIRKV_PERSISTENCE_LOG_FORMAT_H_
 

@@ -1,4 +1,4 @@
-// The policy constants of failure detection and node scores. See tuning.h, and docs/controller.md
+// The policy constants of failure detection and node scores. See tuning.h, and docs/internals.md
 // for the rules that use them.
 #ifndef PAIRKV_POLICY_CONTROLLER_TUNING_H_
 #define PAIRKV_POLICY_CONTROLLER_TUNING_H_

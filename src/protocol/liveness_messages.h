@@ -1,4 +1,4 @@
-// The messages that find unreachable nodes. See docs/controller.md.
+// The messages that find unreachable nodes. See docs/internals.md.
 #ifndef PAIRKV_PROTOCOL_LIVENESS_MESSAGES_H_
 #define PAIRKV_PROTOCOL_LIVENESS_MESSAGES_H_
 

@@ -1,6 +1,6 @@
 // Bounds a resource, such as descriptors or TLS sessions, that connections hold before they have
 // authenticated, and the time that a loop iteration spends on their TLS handshakes. See
-// docs/transport.md.
+// docs/security.md.
 #ifndef PAIRKV_RUNTIME_AUTHENTICATION_LIMITER_H_
 #define PAIRKV_RUNTIME_AUTHENTICATION_LIMITER_H_
 

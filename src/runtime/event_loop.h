@@ -29,11 +29,11 @@ struct EventLoopOptions {
   // A loop whose clients get many replies leaves its sockets unwatched for at most this long. See
   // PollModerator. A server sets it to 0.
   Duration max_poll_interval = std::chrono::milliseconds(1);
-  // Lets connections send small writes over UDP. See docs/datagrams.md.
+  // Lets connections send small writes over UDP. See docs/internals.md.
   bool use_datagrams = true;
   // While round trips show a queue, packets to one remote process are at least an adaptive time
   // apart, so that they carry more messages: up to this after a loss, and otherwise half. 0
-  // disables that. See docs/datagrams.md.
+  // disables that. See docs/internals.md.
   Duration max_packet_spacing = std::chrono::milliseconds(50);
   // Connect to the exact address of one of this loop's listeners bypasses sockets and TLS.
   bool use_in_process_connections = true;

@@ -1,5 +1,5 @@
 // A Connection over a reliable byte stream, which an upgrade supplements with datagrams. TCP and
-// the simulator each provide that stream. See docs/datagrams.md.
+// the simulator each provide that stream. See journal/datagrams.md.
 #ifndef PAIRKV_RUNTIME_HYBRID_CONNECTION_H_
 #define PAIRKV_RUNTIME_HYBRID_CONNECTION_H_
 

@@ -1,6 +1,6 @@
 // One end of an ordered byte stream that sends small writes as datagrams, and everything else,
 // including what resent datagrams fail to repair, as records of a TCP connection. It performs no
-// I/O. docs/datagrams.md describes the protocol.
+// I/O. journal/datagrams.md describes the protocol.
 #ifndef PAIRKV_RUNTIME_HYBRID_STREAM_H_
 #define PAIRKV_RUNTIME_HYBRID_STREAM_H_
 

@@ -1,5 +1,5 @@
 // Spaces the packets to each remote process while the network is congested, so that each packet
-// carries more messages. It performs no I/O. See docs/datagrams.md and journal/coalescing.md.
+// carries more messages. It performs no I/O. See journal/coalescing.md.
 #ifndef PAIRKV_RUNTIME_PACKET_PACER_H_
 #define PAIRKV_RUNTIME_PACKET_PACER_H_
 

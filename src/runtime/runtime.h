@@ -90,7 +90,7 @@ class Connection {
   virtual std::shared_ptr<DetachedConnection> Detach() { return nullptr; }
 
   // An established connection may be able to carry small writes as datagrams, which changes none of
-  // the above; see docs/datagrams.md. Returns the token that the remote end needs, or 0 if it
+  // the above; see docs/internals.md. Returns the token that the remote end needs, or 0 if it
   // cannot.
   virtual uint64_t ReserveDatagramToken() { return 0; }
   // The next two need a reserved token, and both ends call each once, at the same stream offset.

@@ -1,4 +1,4 @@
-// The header of the segments that a HybridStream sends. See docs/datagrams.md.
+// The header of the segments that a HybridStream sends. See docs/formats.md.
 #ifndef PAIRKV_RUNTIME_SEGMENT_HEADER_H_
 #define PAIRKV_RUNTIME_SEGMENT_HEADER_H_
 

@@ -1,5 +1,5 @@
 // A failure here means that data or peers of a released format no longer work. Do not rewrite the
-// fixtures to make it pass; see docs/verification.md.
+// fixtures to make it pass; see docs/testing.md.
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-// pairkv_simulate: runs ranges of seeds, or traces one. See docs/simulator.md.
+// pairkv_simulate: runs ranges of seeds, or traces one. See docs/testing.md.
 #include <fmt/core.h>
 
 #include <CLI/CLI.hpp>

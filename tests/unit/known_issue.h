@@ -1,4 +1,4 @@
-// Ends the test of an open bug. See docs/verification.md#expected-failures.
+// Ends the test of an open bug. See docs/testing.md#expected-failures.
 #ifndef PAIRKV_TESTS_UNIT_KNOWN_ISSUE_H_
 #define PAIRKV_TESTS_UNIT_KNOWN_ISSUE_H_
 

@@ -1,4 +1,4 @@
-// The fuzz targets, which libFuzzer and the regression test both run. See docs/verification.md.
+// The fuzz targets, which libFuzzer and the regression test both run. See docs/testing.md.
 #ifndef PAIRKV_TESTS_FUZZ_TARGETS_FUZZ_TARGET_H_
 #define PAIRKV_TESTS_FUZZ_TARGETS_FUZZ_TARGET_H_
 

@@ -14,7 +14,7 @@ struct WeightedKind {
   bool is_single_node_fault = false;
 };
 
-// docs/simulator.md describes them.
+// journal/simulator.md describes them.
 std::vector<WeightedKind> ListFaultKinds() {
   return {
       {{"kill", &Faults::KillProcess}, 6, true},

@@ -1,4 +1,4 @@
-// Scenarios 13 to 15 of docs/simulator.md: hot keys, failing disks and the control plane.
+// Scenarios 13 to 15 of docs/testing.md: hot keys, failing disks and the control plane.
 #include <algorithm>
 
 #include "tests/simulation/cluster/convergence.h"

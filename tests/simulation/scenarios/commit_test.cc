@@ -1,4 +1,4 @@
-// Scenarios 1 and 9 to 12 of docs/simulator.md: two-phase commit and resends.
+// Scenarios 1 and 9 to 12 of docs/testing.md: two-phase commit and resends.
 #include <gmock/gmock.h>
 
 #include "tests/simulation/scenarios/role_fault.h"

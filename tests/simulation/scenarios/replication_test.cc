@@ -1,4 +1,4 @@
-// Scenarios 2 to 8 of docs/simulator.md: confirmed reads, view changes and disks.
+// Scenarios 2 to 8 of docs/testing.md: confirmed reads, view changes and disks.
 #include <gmock/gmock.h>
 
 #include "tests/simulation/cluster/convergence.h"
