@@ -1,5 +1,7 @@
 #include "tests/simulation/cluster/fault_injector.h"
 
+#include <algorithm>
+
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/cluster/fault_sequences.h"
 
@@ -90,8 +92,11 @@ void FaultInjector::Start() {
 
 void FaultInjector::HealCluster() {
   faults_.HealCluster();
+  const bool has_unproven_restart =
+      std::any_of(cluster_.nodes().begin(), cluster_.nodes().end(),
+                  [](const SimProgram* node) { return node->has_unproven_restart; });
   // Any other run must recover without an operator.
-  if ((faults_.has_lost_disk() && profile_ != FaultProfile::kSingle) ||
+  if ((faults_.has_lost_disk() && has_unproven_restart && profile_ != FaultProfile::kSingle) ||
       profile_ == FaultProfile::kDataLoss) {
     cluster_.StartDiskConfirmations();
   }

@@ -382,7 +382,7 @@ Callback Faults::DestroyData(SimProgram& target) {
 
 void Faults::SaveOldDisk(const SimProgram& node) { old_disks_[node.index] = node.storage->files(); }
 
-// The copies are so recent that the controller may not have stored a later log position.
+// The controller may not have stored a log position after that of the copies.
 Callback Faults::RestorePair(SimProgram& target) {
   if (!target.is_node() || !allows_lost_buckets_) return nullptr;
   SimProgram& partner = DrawPartner(target);
@@ -391,7 +391,15 @@ Callback Faults::RestorePair(SimProgram& target) {
   std::vector<std::pair<SimProgram*, SimStorage::Files>> copies = {
       {&target, target.storage->files()}, {&partner, std::move(partner_files)}};
   const Duration max_age = random_.DrawBool(0.75) ? milliseconds(200) : seconds(2);
-  ScheduleStep(random_.DrawDuration(milliseconds(1), max_age), [this, copies = std::move(copies)] {
+  Duration age = random_.DrawDuration(milliseconds(1), max_age);
+  // Without controllers, no stored position reveals a copy that is old enough to lack writes.
+  if (random_.DrawBool(0.5)) {
+    age += milliseconds(200);
+    for (SimProgram* controller : cluster_.controllers()) {
+      Inject({"kill", &Faults::KillProcess}, *controller, age + milliseconds(1));
+    }
+  }
+  ScheduleStep(age, [this, copies = std::move(copies)] {
     // Without a reboot, the synced end also reveals the copy.
     const bool has_rebooted = random_.DrawBool(0.75);
     for (const auto& [node, files] : copies) {

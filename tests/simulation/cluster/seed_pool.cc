@@ -105,6 +105,7 @@ std::vector<NamedBug> ListPlantedBugs() {
       {"acknowledge_before_sync", PlantedBug::kAcknowledgeBeforeSync},
       {"unlock_on_timer", PlantedBug::kUnlockOnTimer},
       {"trust_restarted_node", PlantedBug::kTrustRestartedNode},
+      {"trust_copied_files", PlantedBug::kTrustCopiedFiles},
       {"drop_outcome_early", PlantedBug::kDropOutcomeEarly},
       {"commit_before_decision_sync", PlantedBug::kCommitBeforeDecisionSync},
       {"read_ignores_locks", PlantedBug::kReadIgnoresLocks},

@@ -65,6 +65,8 @@ struct SimProgram {
   absl::Status last_error;           // Why it last failed to start, or exited.
   // If set, a node has a SyncedEndFile, which a power loss clears.
   std::optional<LogEnd> synced_end = LogEnd();
+  // Whether a node has ever restarted without a synced end, which would prove its log.
+  bool has_unproven_restart = false;
   std::unique_ptr<SimStorage> storage;
   std::unique_ptr<SimProcess> process;
   std::unique_ptr<Node> node;

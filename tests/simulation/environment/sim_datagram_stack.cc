@@ -52,7 +52,12 @@ class SimDatagramSocket final : public DatagramSocket {
   }
 
   void ReceiveDatagrams() {
-    const auto datagrams = std::exchange(pending_, {});
+    auto datagrams = std::exchange(pending_, {});
+    if (!HasSegmentationOffload()) {
+      // Separate buffers let ASan detect a read past the end of a datagram.
+      for (auto& [source, bytes] : datagrams) AddReceivedDatagram(source, bytes);
+      return DispatchSegments();
+    }
     // As after receive offload, the datagrams of one source follow each other in one buffer.
     std::string buffer;
     for (const auto& [source, bytes] : datagrams) buffer += bytes;
