@@ -5,6 +5,7 @@
 #include <set>
 #include <utility>
 
+#include "agent/packed_routes.h"
 #include "common/check.h"
 #include "protocol/channel.h"
 #include "protocol/incarnation_tags.h"
@@ -157,6 +158,36 @@ void RunMapDeltas(std::string_view input) {
                "a delta changed when it was packed");
 }
 
+void RunWholeRoutes(std::string_view input) {
+  ClusterMap map;
+  for (const std::string_view part : SplitParts(input)) {
+    if (const std::optional<MapDelta> delta = UnpackWholeRoutes(part)) map.Apply(*delta);
+  }
+  // The plain codec defines which fields of a route are kept.
+  const MapDelta expected = map.BuildDelta(0);
+  const std::optional<MapDelta> copy = UnpackWholeRoutes(PackWholeRoutes(expected));
+  PAIRKV_CHECK(copy && EncodeToString(*copy) == EncodeToString(expected),
+               "a delta changed when its whole routes were packed");
+}
+
+// Returns the maps before and during a failover.
+Inputs GenerateWholeRouteSeeds() {
+  TargetCluster target;
+  SimCluster& cluster = target.cluster();
+  Inputs seeds = {PackWholeRoutes(cluster.GetMap().BuildDelta(0))};
+  uint64_t version = cluster.GetMap().version();
+  cluster.KillProgram(*cluster.nodes()[2]);
+  cluster.RunUntil(
+      [&] {
+        if (std::exchange(version, cluster.GetMap().version()) != cluster.GetMap().version()) {
+          seeds.push_back(PackWholeRoutes(cluster.GetMap().BuildDelta(0)));
+        }
+        return false;
+      },
+      kRunDuration);
+  return seeds;
+}
+
 // Returns the frames in [first_type, last_type] to the processes whose name starts with
 // `receiver`, during transactions, a restart of node 2 and an admin request.
 Inputs RecordSeeds(std::string_view receiver, MessageType first_type, MessageType last_type) {
@@ -268,6 +299,7 @@ std::vector<FuzzTarget> ListFrameTargets() {
   return {
       {"map_deltas", RunMapDeltas,
        [] { return Inputs{PackDelta(TargetCluster().cluster().GetMap().BuildDelta(0))}; }},
+      {"whole_routes", RunWholeRoutes, GenerateWholeRouteSeeds},
       {"handshake", RunHandshake, GenerateHandshakeSeeds},
       {"client_channel", RunClientChannel, GenerateClientSeeds},
       {"peer_channel", RunNodeChannel<ChannelKind::kPeer>, GeneratePeerSeeds},
