@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <algorithm>
 #include <set>
 
 #include "absl/strings/str_split.h"
@@ -90,19 +91,20 @@ TEST_P(FixtureClusterTest, NoLogIsWrittenBeforeItsVersionMarkerWhileANodeIsDown)
   SimCluster& cluster = fixture_.cluster();
   SimProgram& absent_node = *cluster.nodes().front();
   cluster.KillProgram(absent_node);
+  const auto active_version = std::max<uint32_t>(GetParam(), kMinWritableFormatVersion);
   cluster.set_frame_hook([&](const SimFrame& frame) {
     if (frame.type == MessageType::kBatch || frame.type == MessageType::kCopyEnd) {
       for (const SimProgram* node : cluster.nodes()) {
         if (node->name != frame.sender && node->name != frame.receiver) continue;
         EXPECT_TRUE(
-            node->storage->files().contains(GetVersionMarkerName(kMinWritableFormatVersion)));
+            node->storage->files().contains(GetVersionMarkerName(active_version)));
       }
     }
     return FrameAction::kDeliver;
   });
   cluster.RunFor(std::chrono::seconds(30));
   cluster.set_frame_hook(nullptr);
-  EXPECT_EQ(GetFormatVersion(*cluster.nodes().back()), kMinWritableFormatVersion);
+  EXPECT_EQ(GetFormatVersion(*cluster.nodes().back()), active_version);
   cluster.StartProgram(absent_node);
   EXPECT_EQ(Execute({kGet, 0, "string"}).value, "text+suffix");
   EXPECT_EQ(Execute({kIncrement, 0, "counter", "", "", 7}, "token").number, 7);
@@ -133,7 +135,7 @@ TEST_P(FixtureTest, TokenOutlivesALongOutageAndAFailoverAndThenExpires) {
 }
 
 // A version gets its fixture when it is released.
-const auto kVersions = testing::Values(1, 2, 3, 4);
+const auto kVersions = testing::Values(1, 2, 3, 4, 5);
 INSTANTIATE_TEST_SUITE_P(Version, FixtureTest, kVersions, testing::PrintToStringParamName());
 INSTANTIATE_TEST_SUITE_P(Version, FixtureClusterTest, kVersions, testing::PrintToStringParamName());
 
