@@ -91,4 +91,8 @@ nearly always masked. The fault now clears the synced end in three restores of f
 4 of 3,000 seeds then catch the bug. The seed count and the checks are unchanged.
 
 The feed's check shifted the seeds again, and again none of 3,000 caught it. `CopiedFilesScenario` now restores both members' files in a fixed
-order of events, and must return the old value with the bug. The random seeds keep the fault, but are no longer required to catch this bug.
+order of events, and must return the old value with the bug.
+
+A review did not accept that as equally strict. The real cause was the distribution of the copy's age: it is log-uniform, so most copies were too young to lack
+an acknowledged write, and the older ones were revealed by the stored position. Half of the restores now stop the controllers while the copies age for at least 200 ms.
+12 of 3,000 seeds catch the bug, and `PlantedBugTest` requires it again.

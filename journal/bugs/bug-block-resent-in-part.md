@@ -16,3 +16,5 @@ sending each block as one pipeline. `test_the_rest_of_an_interrupted_block_does_
 **The examples.** The same test noted that the Python, Node and Go `safe_trade` exited with 1, "not applied", after any unexpected
 error reply, although an earlier send may have applied. They now print the error, retry, and end with `unknown`. Test:
 `test_an_unexpected_error_is_no_definite_answer`.
+
+Commit a71c7d5 removed the cause, and deleted that test with it; see [tokens-by-default](../tokens-by-default.md).

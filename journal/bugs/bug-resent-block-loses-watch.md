@@ -26,3 +26,5 @@ is also unguarded if its `WATCH` had failed and its call then timed out. The man
 
 **Tests.** Three cases of `ResentBlockTest` fail without the fix, and `EachUnknownTokenKeepsItsWatchUntilItHasAnOutcome` with its first version.
 The finder's script passes.
+
+Commit a71c7d5 removed the cause, and deleted that test with it; see [tokens-by-default](../tokens-by-default.md).

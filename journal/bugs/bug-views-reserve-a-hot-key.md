@@ -20,3 +20,5 @@ check gives two. So a key that nobody checks is never reserved, and one that is 
 of their rate. A check now earns credit only if its block also writes the key.
 
 **Test.** `test_reads_do_not_reserve_a_key_that_no_writer_checks`. Each of its cases failed before its fix.
+
+Commit 1ed2a25 deleted the read reservations of RESP connections, and this test with them.

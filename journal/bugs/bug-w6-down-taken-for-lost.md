@@ -66,3 +66,5 @@ A recovery needs `admin remove`, or a restart, for each dead node first. Alert r
 `test_destructive_commands.py` (both tests fail at 22c595e) and `DestructiveCommandTest`. On real
 processes, case 1 now recovers 8 buckets and names nodes 2 and 3 for the other 76; in case 2 the bucket
 is never listed as lost; in case 3 both removals are refused and no bucket is lost.
+
+Commit 6d7bf61 replaced that test by `test_replaced_pair_that_may_still_run_is_not_recovered`; see [operator-confirmation](../operator-confirmation.md).

@@ -28,3 +28,5 @@ The expected failure `test_rebooted_holder_serves_while_its_partner_stays_down` 
 `test_restarted_holder_serves_while_its_partner_stays_down`, which fails without the fix. The second fails without the rule for an isolated source. Half of the seeds' nodes now have the synced
 position. 800 seeds pass, and so do 1,000 more with it on every node and without the wait.
 `model/failover.pml` has the new choices, without a violation in 3.2M states, or in 12.4M with two restarts.
+
+Commit 6d7bf61 replaced that expected failure by `test_status_names_the_command_that_ends_the_wait_for_a_missing_node`; see [operator-confirmation](../operator-confirmation.md).

@@ -96,8 +96,7 @@ TEST_P(FixtureClusterTest, NoLogIsWrittenBeforeItsVersionMarkerWhileANodeIsDown)
     if (frame.type == MessageType::kBatch || frame.type == MessageType::kCopyEnd) {
       for (const SimProgram* node : cluster.nodes()) {
         if (node->name != frame.sender && node->name != frame.receiver) continue;
-        EXPECT_TRUE(
-            node->storage->files().contains(GetVersionMarkerName(active_version)));
+        EXPECT_TRUE(node->storage->files().contains(GetVersionMarkerName(active_version)));
       }
     }
     return FrameAction::kDeliver;
