@@ -248,6 +248,12 @@ void Prefetcher::PrefetchBucketParts() {
     if ((parts & kPreparedWrites) != 0) PrefetchFirstNode(state.prepared_writes());
     if ((parts & (kPreparedWrites | kOutcomes)) != 0) PrefetchFirstNode(state.outcomes());
     if ((parts & kResultLog) != 0) state.results().PrefetchEnd();
+    if (parts <= kLocks || state.change_log() == nullptr) continue;
+    PrefetchObject(&state.change_log()->header);
+    // A write and a resolve add a record. A prepare has both parts.
+    if (((parts & kResultLog) != 0) != ((parts & kPreparedWrites) != 0)) {
+      change_logs_.push_back(state.change_log());
+    }
   }
   bucket_lookups_.clear();
 }
@@ -289,6 +295,8 @@ void Prefetcher::PrefetchRecords() {
 void Prefetcher::PrefetchValues() {
   for (const Record* record : records_) record->PrefetchRemainder();
   records_.clear();
+  for (const ChangeLog* log : change_logs_) log->bytes.PrefetchSpace();
+  change_logs_.clear();
 }
 
 }  // namespace pairkv

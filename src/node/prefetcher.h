@@ -79,6 +79,7 @@ class Prefetcher final : public FramePreviewer {
   std::vector<BucketLookup> bucket_lookups_;
   std::vector<KeyLookup> key_lookups_;
   std::vector<const Record*> records_;
+  std::vector<const ChangeLog*> change_logs_;
   std::vector<uint64_t> voted_rounds_;  // By AttemptId::sequence.
   std::vector<const Attempt*> voted_attempts_;
   std::vector<AttemptLookup> prepared_lookups_;

@@ -1,6 +1,9 @@
 #include "snapshot/feed_server.h"
 
 #include <algorithm>
+#include <functional>
+#include <numeric>
+#include <span>
 #include <utility>
 
 #include "common/planted_bug.h"
@@ -14,6 +17,12 @@ namespace {
 constexpr size_t kMaxFeedReplyBytes = size_t{4} << 20U;
 constexpr size_t kMaxTrimmedBytes = size_t{4} << 20U;
 constexpr Duration kTrimInterval = std::chrono::milliseconds(5);
+// A trim is a log entry on both members. So a bucket with few acknowledged bytes gets one only in
+// every so many requests, unless the retention is filling up.
+constexpr uint64_t kRequestsPerTrim = 8;
+constexpr size_t kMinEagerTrimBytes = size_t{32} << 10U;
+// The buckets of a request have left the cache, and are loaded this many items ahead.
+constexpr size_t kItemPrefetchDistance = 4;
 // A younger prepared write is resolved before the reader's next request.
 constexpr uint64_t kLatePrepareAgeMs = 50;
 
@@ -33,6 +42,16 @@ FeedCursor FindChunkStart(const ChangeLog& log, const FeedCursor& cursor) {
   if (cursor.stream_id != log.header.start.stream_id) return log.header.start;
   return {cursor.stream_id,
           std::clamp(cursor.offset, log.header.start.offset, log.GetEnd().offset)};
+}
+
+void PrefetchLaterItems(const BucketTable& buckets, std::span<const FeedRequest::Item> items) {
+  if (items.size() <= 2 * kItemPrefetchDistance) return;
+  if (const Bucket* bucket = buckets.Find(items[2 * kItemPrefetchDistance].bucket)) {
+    PrefetchObject(bucket);
+  }
+  if (const Bucket* bucket = buckets.Find(items[kItemPrefetchDistance].bucket)) {
+    PrefetchObject(bucket->state.change_log());
+  }
 }
 
 }  // namespace
@@ -143,15 +162,23 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
   std::vector<std::pair<Bucket*, const FeedRequest::Item*>> sources;
   std::vector<BacklogRead> reads;  // Parallel to `sources`.
   size_t trimmed_bytes = 0;
-  for (const FeedRequest::Item& item : request.items) {
+  const bool is_filling_up =
+      context_.buckets.change_bytes() >
+      ComputeFeedLimitBytes(pending->second.reply.settings, context_.runtime.memory_pool()) / 4;
+  for (std::span<const FeedRequest::Item> items = request.items; !items.empty(); items = items.subspan(1)) {
+    PrefetchLaterItems(context_.buckets, items);
+    const FeedRequest::Item& item = items.front();
     Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
     if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
     const ChangeLog& log = *bucket->state.change_log();
     if (ContainsCursor(log, item.cursor) && trimmed_bytes < kMaxTrimmedBytes) {
       const size_t acknowledged_bytes = SubtractSaturating(
           item.cursor.offset - log.header.start.offset, item.unacknowledged_bytes);
+      if (is_filling_up || acknowledged_bytes >= kMinEagerTrimBytes ||
+          (pending->first + item.bucket) % kRequestsPerTrim == 0) {
       trimmed_bytes +=
           TrimChanges(*bucket, std::min(acknowledged_bytes, kMaxTrimmedBytes - trimmed_bytes));
+}
     }
     if (item.is_paused) continue;
     if (item.cursor == log.GetEnd() && !item.is_probe) {
@@ -165,7 +192,15 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
   }
   SelectOldestRecords(reads, std::min<size_t>(request.max_bytes, kMaxFeedReplyBytes));
   ByteBuffer& chunks = pending->second.chunks;
+  // Growing in steps would copy the chunks again.
+  chunks.Reserve(std::transform_reduce(
+      reads.begin(), reads.end(), size_t{0}, std::plus(),
+      [](const BacklogRead& read) { return read.byte_count + 8 * kMaxVarintBytes; }));
   for (size_t index = 0; index < reads.size(); ++index) {
+    if (index + kItemPrefetchDistance < reads.size()) {
+      const BacklogRead& later = reads[index + kItemPrefetchDistance];
+      later.log->bytes.PrefetchSuffix(later.byte_count);
+    }
     const auto [bucket, item] = sources[index];
     const size_t offset = chunks.size();
     const bool is_plain = AppendChunk(*bucket, *item, reads[index], chunks);
@@ -184,11 +219,10 @@ bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item
     chunk.loss = {item.cursor, is_beyond_end ? state.table().ToClientVersion(state.position().index)
                                              : log.header.dropped_version};
   }
-  absl::Cord bytes =
-      log.bytes.Subcord(chunk.start.offset - log.header.start.offset, read.byte_count);
-  const absl::string_view flat_bytes = bytes.Flatten();
-  chunk.bytes = {flat_bytes.data(), flat_bytes.size()};
-  chunk.is_at_end = chunk.start.offset + bytes.size() == log.GetEnd().offset;
+  ByteBuffer buffer;
+  chunk.bytes =
+      log.bytes.GetRange(chunk.start.offset - log.header.start.offset, read.byte_count, buffer);
+  chunk.is_at_end = chunk.start.offset + read.byte_count == log.GetEnd().offset;
   chunk.next_time_ms = read.next_time_ms;
   if (item.is_probe && chunk.is_at_end) {
     chunk.prepared_attempts.emplace();
@@ -242,7 +276,9 @@ void FeedServer::SendReply(PendingReplies::iterator pending) {
 
 size_t FeedServer::TrimChanges(Bucket& bucket, size_t byte_count) {
   if (byte_count == 0) return 0;
-  const TrimChangesEntry entry = bucket.state.change_log()->BuildTrim(byte_count);
+  const ChangeLog& log = *bucket.state.change_log();
+  log.bytes.VisitRange(0, std::min(byte_count, kMinEagerTrimBytes), PrefetchString);
+  const TrimChangesEntry entry = log.BuildTrim(byte_count);
   replicator_.Append(bucket, entry, Urgency::kLazy);
   return entry.byte_count;
 }

@@ -1,5 +1,5 @@
 // The methods of BucketState that maintain its ChangeLog.
-#include <string>
+#include <utility>
 
 #include "common/planted_bug.h"
 #include "store/bucket_state.h"
@@ -31,9 +31,11 @@ void BucketState::StartChangeLog() {
 
 void BucketState::DropChanges(size_t byte_count) {
   ChangeLog& log = *change_log_;
+  if (byte_count == 0) undo_.AddStep(undo::RestoreOldestChanges{log.header});
   if (undo_.is_enabled()) {
-    undo_.AddStep(
-        undo::RestoreOldestChanges{log.header, std::string(log.bytes.Subcord(0, byte_count))});
+    log.bytes.VisitRange(0, byte_count, [&](std::string_view bytes) {
+      undo_.AddStep(undo::RestoreOldestChanges{log.header, bytes});
+    });
   }
   log.bytes.RemovePrefix(byte_count);
   log.header.start.offset += byte_count;
@@ -54,7 +56,7 @@ void BucketState::AppendChangeRecord(ChangeRecord record) {
   if (IsPlanted(PlantedBug::kFeedOmitsRecord) && position_.index % 64 == 0) return;
   record.applied_version = table_.ToClientVersion(position_.index + 1);
   undo_.AddStep(undo::TruncateChanges{change_log_->bytes.size()});
-  change_log_->AppendRecord(record);
+  change_log_->AppendRecord(std::move(record));
 }
 
 void BucketState::RecordWrite(const WriteEntry& entry, std::string_view changes) {
@@ -87,7 +89,7 @@ bool BucketState::RunUndoStep(const undo::TruncateChanges& step) {
 bool BucketState::RunUndoStep(const undo::RestoreOldestChanges& step) {
   if (change_log_ == nullptr) return false;
   change_log_->header = step.header;
-  change_log_->bytes.Prepend(absl::string_view(step.bytes.data(), step.bytes.size()));
+  change_log_->bytes.Prepend(step.bytes);
   if (step.header.settings.generation == 0) change_log_.reset();
   return true;
 }

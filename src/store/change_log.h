@@ -4,13 +4,14 @@
 
 #include <string_view>
 
-#include "absl/strings/cord.h"
+#include "store/block_queue.h"
 #include "store/change_record.h"
 
 namespace pairkv {
 
-// A queue of ChangeRecords. It is part of the replicated state.
-struct ChangeLog {
+// A queue of ChangeRecords. It is part of the replicated state. Its first cache line has all that
+// an append reads.
+struct alignas(kCacheLineBytes) ChangeLog {
   struct Header {
     FeedSettings settings;
     FeedCursor start;  // Of the first record.
@@ -20,14 +21,14 @@ struct ChangeLog {
   };
 
   FeedCursor GetEnd() const { return {header.start.stream_id, header.start.offset + bytes.size()}; }
-  void AppendRecord(const ChangeRecord& record);
+  void AppendRecord(ChangeRecord record);
   // Returns the entry that drops the records which begin within the first `byte_count` bytes.
   TrimChangesEntry BuildTrim(size_t byte_count) const;
   // Returns the time of the first record, or 0.
   uint64_t GetOldestTimeMs() const;
 
   Header header;
-  absl::Cord bytes;  // Whole records. The encoder of an image shares their memory.
+  BlockQueue bytes;  // Whole records. The encoder of an image shares their memory.
 };
 
 // Steps through the records of a ChangeLog, which must not change meanwhile.
@@ -44,9 +45,8 @@ class ChangeScanner {
   bool Advance();
 
  private:
-  absl::Cord::CharIterator next_;  // At `end_offset_`.
+  const ChangeLog* log_;
   uint64_t end_offset_;
-  uint64_t log_end_offset_;
   uint64_t time_ms_ = 0;
 };
 

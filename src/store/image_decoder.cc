@@ -107,7 +107,7 @@ bool ImageDecoder::DecodeRecord(Decoder& decoder) {
 
 bool ImageDecoder::DecodeChanges(Decoder& decoder) {
   const std::string_view bytes = decoder.remaining().substr(0, remaining_size_);
-  state_->change_log_->bytes.Append(absl::string_view(bytes.data(), bytes.size()));
+  state_->change_log_->bytes.Append(bytes);
   decoder = Decoder(decoder.remaining().substr(bytes.size()));
   return !bytes.empty() && Advance(bytes.size());
 }

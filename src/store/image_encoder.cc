@@ -146,9 +146,9 @@ void ImageEncoder::EncodeRecords(size_t max_bytes) {
 }
 
 void ImageEncoder::CopyChanges(size_t max_bytes) {
-  const absl::Cord part = changes_.Subcord(0, max_bytes - table_.size());
-  for (const absl::string_view chunk : part.Chunks()) table_.Append({chunk.data(), chunk.size()});
-  changes_.RemovePrefix(part.size());
+  const size_t byte_count = std::min(changes_.size(), max_bytes - table_.size());
+  changes_.CopyRange(0, byte_count, table_);
+  changes_.RemovePrefix(byte_count);
 }
 
 }  // namespace pairkv

@@ -71,7 +71,7 @@ class ImageEncoder final : public ImageSource {
   size_t result_offset_ = 0;
   size_t result_end_;
   ByteBuffer table_;
-  absl::Cord changes_;
+  BlockQueue changes_;
   // The records that were encoded early, which follow `table_`. Small blocks can reuse the memory
   // of the values that they replace.
   std::deque<ByteBuffer> preserved_blocks_;
