@@ -17,10 +17,12 @@ namespace {
 constexpr size_t kMaxFeedReplyBytes = size_t{4} << 20U;
 constexpr size_t kMaxTrimmedBytes = size_t{4} << 20U;
 constexpr Duration kTrimInterval = std::chrono::milliseconds(5);
-// A trim is a log entry on both members. So a bucket with few acknowledged bytes gets one only in
-// every so many requests, unless the retention is filling up.
+// A trim is a log entry on both members, and its undo record has the dropped bytes. So unless the
+// retention is filling up, a bucket with few of them gets one only after every so many requests,
+// and the trims follow in slices that keep the batches of a link small.
 constexpr uint64_t kRequestsPerTrim = 8;
-constexpr size_t kMinEagerTrimBytes = size_t{32} << 10U;
+constexpr size_t kTrimSliceBytes = size_t{64} << 10U;
+constexpr Duration kTrimSliceInterval = std::chrono::milliseconds(2);
 // The buckets of a request have left the cache, and are loaded this many items ahead.
 constexpr size_t kItemPrefetchDistance = 4;
 // A younger prepared write is resolved before the reader's next request.
@@ -161,7 +163,7 @@ void FeedServer::DescribeNode(const FeedRequest& request, FeedReply& reply) cons
 void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator pending) {
   std::vector<std::pair<Bucket*, const FeedRequest::Item*>> sources;
   std::vector<BacklogRead> reads;  // Parallel to `sources`.
-  size_t trimmed_bytes = 0;
+  if (!request.items.empty()) due_trims_.clear();
   const bool is_filling_up =
       context_.buckets.change_bytes() >
       ComputeFeedLimitBytes(pending->second.reply.settings, context_.runtime.memory_pool()) / 4;
@@ -171,14 +173,13 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
     Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
     if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
     const ChangeLog& log = *bucket->state.change_log();
-    if (ContainsCursor(log, item.cursor) && trimmed_bytes < kMaxTrimmedBytes) {
-      const size_t acknowledged_bytes = SubtractSaturating(
-          item.cursor.offset - log.header.start.offset, item.unacknowledged_bytes);
-      if (is_filling_up || acknowledged_bytes >= kMinEagerTrimBytes ||
-          (pending->first + item.bucket) % kRequestsPerTrim == 0) {
-      trimmed_bytes +=
-          TrimChanges(*bucket, std::min(acknowledged_bytes, kMaxTrimmedBytes - trimmed_bytes));
-}
+    const FeedCursor acknowledged{item.cursor.stream_id,
+                                  SubtractSaturating(item.cursor.offset, item.unacknowledged_bytes)};
+    const bool is_turn = (pending->first + item.bucket) % kRequestsPerTrim == 0;
+    if (ContainsCursor(log, item.cursor) &&
+        acknowledged.offset >
+            log.header.start.offset + (is_filling_up || is_turn ? 0 : kTrimSliceBytes)) {
+      due_trims_.emplace_back(item.bucket, acknowledged);
     }
     if (item.is_paused) continue;
     if (item.cursor == log.GetEnd() && !item.is_probe) {
@@ -190,6 +191,7 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
           {&log, start.offset, start == item.cursor ? item.partial_bytes : 0, item.is_probe});
     }
   }
+  TrimAcknowledged(is_filling_up ? kMaxTrimmedBytes : kTrimSliceBytes);
   SelectOldestRecords(reads, std::min<size_t>(request.max_bytes, kMaxFeedReplyBytes));
   ByteBuffer& chunks = pending->second.chunks;
   // Growing in steps would copy the chunks again.
@@ -274,10 +276,26 @@ void FeedServer::SendReply(PendingReplies::iterator pending) {
   channel->Send(reply);
 }
 
+void FeedServer::TrimAcknowledged(size_t slice_bytes) {
+  for (size_t trimmed_bytes = 0; trimmed_bytes < slice_bytes && !due_trims_.empty();
+       due_trims_.pop_back()) {
+    const auto [id, cursor] = due_trims_.back();
+    Bucket* bucket = context_.buckets.FindPrimary(id);
+    if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
+    const ChangeLog& log = *bucket->state.change_log();
+    if (!ContainsCursor(log, cursor)) continue;
+    trimmed_bytes += TrimChanges(*bucket, std::min<size_t>(cursor.offset - log.header.start.offset,
+                                                           kMaxTrimmedBytes - trimmed_bytes));
+  }
+  if (!due_trims_.empty()) trim_timer_.Start(kTrimSliceInterval);
+}
+
+void FeedServer::TrimNextSlice() { TrimAcknowledged(kTrimSliceBytes); }
+
 size_t FeedServer::TrimChanges(Bucket& bucket, size_t byte_count) {
   if (byte_count == 0) return 0;
   const ChangeLog& log = *bucket.state.change_log();
-  log.bytes.VisitRange(0, std::min(byte_count, kMinEagerTrimBytes), PrefetchString);
+  log.bytes.VisitRange(0, std::min(byte_count, kTrimSliceBytes), PrefetchString);
   const TrimChangesEntry entry = log.BuildTrim(byte_count);
   replicator_.Append(bucket, entry, Urgency::kLazy);
   return entry.byte_count;

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "replication/replicator.h"
@@ -67,6 +68,9 @@ class FeedServer {
                  bool needs_confirmation);
   void OnCommitted(uint64_t reply_number, size_t answer_index, CommitStatus status);
   void SendReply(PendingReplies::iterator pending);
+  // Takes from `due_trims_` until it has dropped `slice_bytes`, and schedules the rest.
+  void TrimAcknowledged(size_t slice_bytes);
+  void TrimNextSlice();
   // Drops the records that begin within `byte_count` bytes, and returns their size.
   size_t TrimChanges(Bucket& bucket, size_t byte_count);
   void EnforceRetention();
@@ -77,6 +81,9 @@ class FeedServer {
   uint64_t last_reply_number_ = 0;
   MemoryAccount account_{context_.runtime.memory_pool()};  // Of the pending chunks.
   FeedSettings checked_settings_;  // Of the last FeedUsage. They make most checks unnecessary.
+  // The acknowledged cursors of the last request. The next one repeats those that remain.
+  std::vector<std::pair<BucketId, FeedCursor>> due_trims_;
+  Timer trim_timer_{context_.runtime, [this] { TrimNextSlice(); }};
   Timer retention_timer_{context_.runtime, [this] { EnforceRetention(); }};
 };
 

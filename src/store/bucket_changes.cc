@@ -1,6 +1,7 @@
 // The methods of BucketState that maintain its ChangeLog.
 #include <utility>
 
+#include "absl/cleanup/cleanup.h"
 #include "common/planted_bug.h"
 #include "store/bucket_state.h"
 
@@ -52,6 +53,8 @@ void BucketState::AppendChangedKey(Mutation mutation, ByteBuffer& changes) const
 }
 
 void BucketState::AppendChangeRecord(ChangeRecord record) {
+  constexpr size_t kMaxIdleChangeBytes = size_t{64} << 10U;
+  const absl::Cleanup reset_buffer = [] { changed_keys_buffer.Reset(kMaxIdleChangeBytes); };
   if (record.kind != ChangeKind::kPart && record.mutations.empty()) return;
   if (IsPlanted(PlantedBug::kFeedOmitsRecord) && position_.index % 64 == 0) return;
   record.applied_version = table_.ToClientVersion(position_.index + 1);

@@ -44,8 +44,8 @@ RecordPrefix ReadRecordPrefix(const BlockQueue& queue, size_t offset) {
 
 void ChangeLog::AppendRecord(ChangeRecord record) {
   const std::string_view mutations = std::exchange(record.mutations, {});
-  ByteBuffer fields;
-  fields.Reserve(16 * kMaxVarintBytes);
+  thread_local ByteBuffer fields;
+  fields.Clear();
   Encoder(fields).Write(record);
   std::array<char, kMaxVarintBytes> size{};
   bytes.Append({size.data(), WriteVarint(size.data(), fields.size() + mutations.size())});

@@ -31,6 +31,10 @@ struct alignas(kCacheLineBytes) ChangeLog {
   BlockQueue bytes;  // Whole records. The encoder of an image shares their memory.
 };
 
+// Collects the mutations of the next record. It is empty between two entries. An allocation for
+// each record would miss the cache.
+inline thread_local ByteBuffer changed_keys_buffer;
+
 // Steps through the records of a ChangeLog, which must not change meanwhile.
 class ChangeScanner {
  public:
