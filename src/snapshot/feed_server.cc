@@ -167,14 +167,15 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
   const bool is_filling_up =
       context_.buckets.change_bytes() >
       ComputeFeedLimitBytes(pending->second.reply.settings, context_.runtime.memory_pool()) / 4;
-  for (std::span<const FeedRequest::Item> items = request.items; !items.empty(); items = items.subspan(1)) {
+  for (std::span<const FeedRequest::Item> items = request.items; !items.empty();
+       items = items.subspan(1)) {
     PrefetchLaterItems(context_.buckets, items);
     const FeedRequest::Item& item = items.front();
     Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
     if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
     const ChangeLog& log = *bucket->state.change_log();
-    const FeedCursor acknowledged{item.cursor.stream_id,
-                                  SubtractSaturating(item.cursor.offset, item.unacknowledged_bytes)};
+    const FeedCursor acknowledged{
+        item.cursor.stream_id, SubtractSaturating(item.cursor.offset, item.unacknowledged_bytes)};
     const bool is_turn = (pending->first + item.bucket) % kRequestsPerTrim == 0;
     if (ContainsCursor(log, item.cursor) &&
         acknowledged.offset >
