@@ -138,8 +138,10 @@ bool Pipeline::StartTask(QueuedTask& first, bool is_stopping) {
   // The others may be refused instead, or have no time left for a wait.
   const bool is_scheduled =
       first.key_hashes.empty() && first.ticket == LoadShedder::kNoTicket && !first.follows_timeout;
-  const size_t max_task_count =
-      is_scheduled ? backlog_account_.RequestCall(first.task.receive_time) : SIZE_MAX;
+  // The task of a failed group keeps its grant, so that each wait ends with a reply.
+  const size_t max_task_count = is_scheduled && first.call_time == Time()
+                                    ? backlog_account_.RequestCall(first.task.receive_time)
+                                    : SIZE_MAX;
   if (max_task_count == 0) return false;
   if (is_scheduled && stale_blocks_.TryStartPass(first, timeout, max_task_count)) {
     backlog_account_.BeginCall();
@@ -292,8 +294,8 @@ void Pipeline::StartCall(GroupPlanner::RunGroup call) {
     call.options.pending_write_counts = {call.batch[0]->pending_write_count};
   }
   call.batch[0]->call_time = now;
-  call.options.age = call.batch[0]->call_time - call.batch[0]->task.receive_time;
-  call.options.max_age = call.batch[0]->call_time - call.batch[0]->task.socket_time;
+  call.options.age = now - call.batch[0]->task.receive_time;
+  call.options.max_age = now - call.batch[0]->task.socket_time;
   const size_t charged_value_count = call.batch[0]->is_outside_budget ? 0 : value_count;
   auto done = [weak_self = std::weak_ptr(self_), batch = std::move(call.batch), value_count,
                charge = budget_.BeginCall(charged_value_count),
@@ -374,7 +376,6 @@ void Pipeline::CommitBatch(const Batch& batch, Results results) {
     if (is_write ? buffers.HasWriteReplySpace(reply_bytes)
                  : buffers.HasReadReplySpace(reply_bytes)) {
       CommitTask(*queued, own_results);
-      deadlines_.RecordCommit();
       if (reply_bytes > kMaxUncheckedReplyBytes) on_large_reply_();
       continue;
     }
@@ -435,6 +436,7 @@ void Pipeline::FailTask(QueuedTask& queued, const Result& result) {
 }
 
 void Pipeline::FinishTask(QueuedTask& queued, Outcome outcome, std::string encoded_reply) {
+  if (outcome != Outcome::kUnavailable && outcome != Outcome::kUnknown) deadlines_.RecordProgress();
   server_.latencies.RecordTask(queued, outcome, session_.name);
   shedder_.OnTaskEnded(queued);
   queue_.FinishTask(queued, std::move(encoded_reply));

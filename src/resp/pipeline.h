@@ -93,7 +93,10 @@ class Pipeline {
         backlog_account_.EndCall();
       }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
-  BacklogScheduler::Account backlog_account_{server_.backlog_scheduler, [this] { on_progress_(); }};
+  BacklogScheduler::Account backlog_account_{server_.backlog_scheduler, [this] {
+    deadlines_.RecordProgress();
+    on_progress_();
+  }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   Timer space_timer_{server_.runtime, [this] { on_progress_(); }};
   // The reply of the latest write with values predicts the next. Empty before the first.

@@ -19,13 +19,16 @@ Duration TaskDeadlines::ComputeTimeout(const QueuedTask& queued) const {
     const Duration timeout = remaining + late_timeout_;
     return timeout < late_timeout_ / 8 ? Duration() : timeout;
   }
-  // Predecessors that committed have used up its time. A write needs over a second to queue for a
-  // contended key.
-  const bool follows_progress = !queued.follows_timeout &&
-                                queued.task.ordering == Ordering::kConnection &&
-                                commit_time_ + late_timeout_ > queued.deadline;
-  return std::max(follows_progress ? commit_time_ + reply_timeout_ * 3 / 4 - GetTime() : remaining,
-                  late_timeout_);
+  if (queued.follows_timeout || queued.task.ordering != Ordering::kConnection) {
+    return std::max(remaining, late_timeout_);
+  }
+  // A write needs over a second to queue for a contended key. Progress well before the deadline may
+  // have been the end of a failover, so it adds no more than an outage may cost a queued task.
+  Time end_time = progress_time_ + reply_timeout_ * 3 / 4;
+  if (progress_time_ + late_timeout_ <= queued.deadline) {
+    end_time = std::min(end_time, queued.deadline + late_timeout_ * 3 / 2);
+  }
+  return std::max({end_time - GetTime(), remaining, late_timeout_});
 }
 
 Duration TaskDeadlines::ComputeMaxWait(const QueuedTask& queued) const {

@@ -24,7 +24,8 @@ class TaskDeadlines {
   // For a call that has failed without an answer from its keys. Unless `is_final`, it is retried.
   bool HasTimedOut(const QueuedTask& first, bool is_final) const;
   void RecordTimeout(const QueuedTask& stalled, TaskQueue& queue);
-  void RecordCommit() { commit_time_ = GetTime(); }
+  // A task has got an answer from the cluster, or has ended a wait for this server's core.
+  void RecordProgress() { progress_time_ = GetTime(); }
 
  private:
   Time GetTime() const { return server_.runtime.GetTime(); }
@@ -33,7 +34,7 @@ class TaskDeadlines {
   const ServerState& server_;
   const Duration reply_timeout_ = server_.options.reply_timeout;
   const Duration late_timeout_ = server_.options.tuning.late_call_timeout;
-  Time commit_time_ = GetTime() - reply_timeout_;
+  Time progress_time_ = GetTime() - reply_timeout_;
   Time late_input_end_time_ = Time::min();
   bool is_timeout_confined_ = false;  // The latest one says nothing about other, healthy keys.
 };

@@ -29,12 +29,14 @@ class BacklogSchedulerTest : public ServerTest {
     for (; duration > 0ms; duration -= 1ms) {
       server_process_.counters().GetHistogram("event_loop_iteration").RecordDuration(busy_time);
       simulation_.RunFor(1ms);
-      for (MockClientCore::Call& call : std::exchange(core_.calls, {})) {
-        server_process_.Schedule(10ms, [done = std::move(call.done)]() mutable {
-          done({.outcome = Outcome::kCommitted, .results = {{}}});
-        });
-      }
+      for (MockClientCore::Call& call : std::exchange(core_.calls, {})) ServeCall(std::move(call));
     }
+  }
+
+  virtual void ServeCall(MockClientCore::Call call) {
+    server_process_.Schedule(10ms, [done = std::move(call.done)]() mutable {
+      done({.outcome = Outcome::kCommitted, .results = {{}}});
+    });
   }
 
   // Returns the number of replies since the previous call, none of which may be an error.
@@ -86,6 +88,82 @@ TEST_F(BacklogSchedulerTest, DelaysNothingWhileTheCoreIsIdle) {
   StartBacklogs(100us);
   RunBursts(1s, 100us);
   EXPECT_EQ(server_process_.counters().Get("resp_backlog_waits"), 0U);
+}
+
+// A call carries two commands. A check of the key "empty" fails, and a write of the key "hot" takes
+// 1 s. The trader has the oldest backlog, and so gets only the calls of overdue connections.
+class BackloggedTraderTest : public BacklogSchedulerTest {
+ protected:
+  void SetUp() override {
+    StartServer({.max_merged_command_count = 2});
+    for (size_t index = 0; index < kConnectionCount; ++index) connections_.push_back(Connect());
+    trader_ = Connect();
+  }
+
+  void ServeCall(MockClientCore::Call call) override {
+    const auto has_key = [&](std::string_view key) {
+      return std::ranges::count(call.operations, key, &Operation::key) > 0;
+    };
+    Result result{.outcome = Outcome::kCommitted};
+    Duration duration = 10ms;
+    if (has_key("empty")) {
+      result.outcome = Outcome::kCheckFailed;
+    } else if (has_key("hot")) {
+      duration = std::min<Duration>(call.options.timeout, 1s);
+      if (duration < 1s) result.outcome = Outcome::kUnknown;
+    }
+    if (result.is_committed()) result.results.resize(call.operations.size());
+    server_process_.Schedule(duration,
+                             [done = std::move(call.done), result]() mutable { done(result); });
+  }
+
+  void SendTrades(std::string_view key, size_t trade_count) {
+    for (; trade_count > 0; --trade_count) {
+      trader_->connection->GetOutput().Append(fmt::format(
+          "MULTI\r\nTXN.ID t{0}\r\nCHECK {1} MIN 1\r\nDECR {1}\r\nEXEC\r\n", ++token_count_, key));
+    }
+  }
+
+  // Returns the longest time in which the trader waited for a reply, rounded up to 100 ms.
+  Duration RunOverload() {
+    for (const auto& connection : connections_) {
+      RunServer(5ms, 1ms);
+      SendReads(*connection, 2000);
+    }
+    Duration wait{}, max_wait{};
+    for (int round = 0; round < 80 && CountOutcomes() < token_count_; ++round) {
+      const size_t outcome_count = CountOutcomes();
+      SendReads(*client_, 12);
+      RunServer(100ms, 1ms);
+      max_wait = std::max(max_wait, wait += 100ms);
+      if (CountOutcomes() > outcome_count) wait = {};
+    }
+    EXPECT_EQ(CountOutcomes(), token_count_);
+    return max_wait;
+  }
+
+  size_t CountOutcomes() const {
+    return static_cast<size_t>(std::ranges::count(trader_->received, '*') +
+                               std::ranges::count(trader_->received, '-'));
+  }
+
+  std::unique_ptr<TestConnection> trader_;
+  size_t token_count_ = 0;
+};
+
+TEST_F(BackloggedTraderTest, WaitsForTheCoreDoNotShortenTheTimeoutOfAWrite) {
+  SendTrades("full", 22);
+  SendTrades("hot", 1);
+  RunOverload();
+  EXPECT_THAT(trader_->received, testing::Not(HasSubstr("-")));
+}
+
+TEST_F(BackloggedTraderTest, TheBlocksOfAFailedGroupDoNotWaitForTheCoreAgain) {
+  for (int count = 0; count < 3; ++count) {
+    SendTrades("full", 8);
+    SendTrades("empty", 1);
+  }
+  EXPECT_LE(RunOverload(), 500ms);
 }
 
 // Block N checks that the key kN has version 5. All of them have failed together once.

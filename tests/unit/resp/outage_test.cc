@@ -57,6 +57,28 @@ TEST_F(OutageTest, AQuicklyFailedGroupIsNoTimeoutOfALongPipeline) {
   EXPECT_THAT(replies, Not(HasSubstr("-")));
 }
 
+TEST_F(OutageTest, AFailedCheckIsProgressOfALongPipeline) {
+  StartServer({.max_merged_command_count = 1});
+  Send("MULTI\r\nCHECK a MIN 1\r\nDECR a\r\nEXEC\r\nINCR b\r\n");
+  simulation_.RunFor(reply_timeout_ - 100ms);
+  EXPECT_THAT(CompleteCall({.outcome = Outcome::kCheckFailed}), HasSubstr("-CHECKFAILED"));
+  ASSERT_EQ(DescribeCalls(), "b");
+  EXPECT_GT(core_.calls[0].options.timeout, 1s);
+}
+
+// The 1.7 s and 0.5 s of an outage still hold for a command that starts before its last 300 ms.
+TEST_F(OutageTest, ACommandShortlyBeforeItsDeadlineGetsTheTimeOfQueuedCommands) {
+  StartServer({.max_merged_command_count = 1});
+  const Time send_time = simulation_.now();
+  Send("INCR a\r\nINCR b\r\n");
+  simulation_.RunFor(reply_timeout_ - 350ms);
+  const Duration elapsed = simulation_.now() - send_time;
+  CommitCall();
+  ASSERT_EQ(DescribeCalls(), "b");
+  EXPECT_GE(core_.calls[0].options.timeout, 750ms);
+  EXPECT_LE(elapsed + core_.calls[0].options.timeout, reply_timeout_ + 500ms);
+}
+
 TEST_F(OutageTest, FirstReadsOfLostKeysLeaveTheBudgetToHealthyOnes) {
   initial_value_bytes_ = RespTuning().initial_value_bytes;
   StartServer({});
