@@ -33,7 +33,7 @@ class ReadBatch {
   struct Read {
     uint32_t id = 0;
     BucketId bucket = 0;
-    std::string_view operations;  // The encoded sequence of one operation.
+    std::string_view operations;  // An encoded sequence, all on one key.
     // The batch sets the rest.
     Epoch epoch = 0;
     uint16_t primary_index = 0;  // These two are indexes of node requests.

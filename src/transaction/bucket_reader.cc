@@ -98,7 +98,9 @@ Verdict BucketReader::HandleItem(const BatchedReadItem& item) {
   if (bucket == nullptr) return {ReplyCode::kUnavailable};
   if (item.operations.empty()) return {};
   OperationList operations;
-  if (!Decode(item.operations, operations) || operations.size() != 1 || HasWrites(operations) ||
+  const auto has_first_key = [&](const auto& each) { return each.key == operations[0].key; };
+  if (!Decode(item.operations, operations) || operations.empty() ||
+      !std::ranges::all_of(operations, has_first_key) || HasWrites(operations) ||
       !ValidateRequest(operations).ok() ||
       ComputeBucket(operations[0].key, context_.node.map.bucket_count()) != item.bucket) {
     return kMalformed;

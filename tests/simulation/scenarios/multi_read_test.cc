@@ -1,4 +1,6 @@
 // Reads of several buckets. See journal/multi-key-reads.md.
+#include <set>
+
 #include "tests/simulation/scenarios/scenario.h"
 
 namespace pairkv::multi_read_test {
@@ -31,6 +33,35 @@ TEST(MultiReadScenario, OnlyARecentWriteCostsASecondPass) {
   scenario.Write(keys[1], "1", kWriter);
   EXPECT_EQ(CountPasses(scenario, keys), 2);
   EXPECT_EQ(CountPasses(scenario, keys), 1);
+  scenario.FinishAndCheck();
+}
+
+// The TTL makes every other part ask for the time of its evaluation, in a second operation.
+TEST(MultiReadScenario, AWideReadWithATtlTakesOneRequestForEachNode) {
+  Scenario scenario(/*bucket_count=*/256);
+  std::set<BucketId> buckets;
+  std::vector<Operation> reads;
+  while (reads.size() < 100) {
+    reads.push_back(MakeGet(
+        scenario.FindKey([&](const Route& route) { return buckets.insert(route.bucket).second; })));
+  }
+  reads[0].code = OpCode::kGetTtl;
+  scenario.Write(reads[1].key, "1", kWriter);
+  EXPECT_TRUE(scenario.Execute(kReader, reads).is_committed());
+  size_t request_count = 0;
+  scenario.cluster().set_frame_hook([&](const SimFrame& frame) {
+    Request request;
+    if (frame.type == Request::kType && Decode(frame.payload, request) &&
+        (request.kind == RequestKind::kExecute || request.kind == RequestKind::kReadBuckets)) {
+      ++request_count;
+    }
+    return FrameAction::kDeliver;
+  });
+  const Result result = scenario.Execute(kReader, reads);
+  scenario.cluster().set_frame_hook(nullptr);
+  ASSERT_TRUE(result.is_committed());
+  EXPECT_EQ(result.results[1].value, "1");
+  EXPECT_EQ(request_count, scenario.cluster().nodes().size());
   scenario.FinishAndCheck();
 }
 
