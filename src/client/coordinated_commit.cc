@@ -9,6 +9,7 @@
 namespace pairkv {
 namespace {
 constexpr uint32_t kMaxConflictsInLowerQueue = 2;
+constexpr uint32_t kMaxPromptScriptMoveCount = 4;
 constexpr uint32_t kMaxTokenHomeConflictCount = 8;
 }  // namespace
 
@@ -150,6 +151,12 @@ bool CoordinatedCommit::TryFollowOwner(const ConflictBody& owner, BucketId confl
   queue_home_ = owner_home;
   ++conflict_count_;
   return true;
+}
+
+// A script can join only the queues at its own keys, so several queues may remain and abort each
+// other's attempts.
+bool CoordinatedCommit::IsBetweenQueues() const {
+  return queue_home_ && conflict_count_ > kMaxPromptScriptMoveCount && HasScript(operations_);
 }
 
 // Only a common home recognizes two sends of one token, and each client chooses the home by its own

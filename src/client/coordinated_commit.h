@@ -58,6 +58,8 @@ class CoordinatedCommit {
   bool has_conflicted() const { return conflict_count_ > 0; }
   // Returns true if the next attempt goes to the home of `owner`.
   bool TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket);
+  // True if the call keeps meeting the locks of other queues than its own.
+  bool IsBetweenQueues() const;
   // Returns true if `owner` may be another send of the token, so that a further attempt is needed.
   bool TryJoinOtherSend(const ConflictBody& owner);
 

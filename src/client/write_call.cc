@@ -16,6 +16,8 @@ namespace pairkv {
 namespace {
 // The waits run one after another, so a large transaction awaits only some of its participants.
 constexpr size_t kMaxAwaitedBucketCount = 6;
+// While one caller waits, the next of its queue runs. So the delay must let whole queues drain.
+constexpr uint32_t kQueueBackoffFactor = 6;
 }  // namespace
 
 bool WriteCall::IsContinuation() const {
@@ -384,8 +386,10 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
     return RetryAfterFailure(reply.code);
   }
   if (!options().retry_conflicts) return StopRetrying();
-  if (has_owner && coordinated_.TryFollowOwner(owner, buckets_[failed_index]))
+  if (has_owner && coordinated_.TryFollowOwner(owner, buckets_[failed_index]) &&
+      !coordinated_.IsBetweenQueues()) {
     return ScheduleRetry(Duration::zero());
+  }
   const bool is_rare = !coordinated_.has_conflicted() && owner.log2_write_rate == 0;
   may_use_one_round_ = is_rare && form_ == CommitForm::kOneRound && options().retry_conflicts;
   // A read returns when the lock ends. It would resume all contenders of a hot key at once.
@@ -396,7 +400,9 @@ void WriteCall::HandleConflict(const Reply& reply, size_t failed_index) {
   }
   const Duration round_trip = dispatcher().round_trip();
   // The round trip includes the waits in the homes' queues, and can reach the timeout.
-  const Duration max_delay = std::min(round_trip * context().tuning().max_conflict_backoff_factor,
+  const uint32_t max_factor = context().tuning().max_conflict_backoff_factor *
+                              (coordinated_.IsBetweenQueues() ? kQueueBackoffFactor : 1);
+  const Duration max_delay = std::min(round_trip * max_factor,
                                       std::max(deadline() - context().now(), Duration::zero()) / 2);
   ScheduleRetry(
       DrawBackoff(context().runtime, round_trip, coordinated_.CountConflict(), max_delay));

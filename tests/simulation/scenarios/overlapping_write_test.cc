@@ -13,10 +13,12 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Returns the commits of each caller in a closed loop of 2 s. Every call must commit.
-std::vector<int> RunCallers(Scenario& scenario, size_t caller_count, bool uses_scripts) {
+// Returns the commits of each caller in a closed loop of 2 s. Every call must commit, unless
+// `failure_count` takes the number of the others.
+std::vector<int> RunCallers(Scenario& scenario, size_t caller_count, bool uses_scripts,
+                            uint64_t seed = 1, int* failure_count = nullptr) {
   SimCluster& cluster = scenario.cluster();
-  SimRandom random(1);
+  SimRandom random(seed);
   std::vector<std::string> keys(20);
   for (size_t index = 0; index < keys.size(); ++index) keys[index] = fmt::format("key{}", index);
   std::vector<int> commit_counts(caller_count);
@@ -29,7 +31,11 @@ std::vector<int> RunCallers(Scenario& scenario, size_t caller_count, bool uses_s
     const TransactionExecutor executor = cluster.MakeExecutor(caller % cluster.clients().size());
     (uses_scripts ? MakeScriptExecutor(executor) : executor)(
         MakeTrade({keys.begin(), keys.begin() + 10}), {}, [&, caller](const Result& result) {
-          EXPECT_EQ(result.outcome, Outcome::kCommitted);
+          if (failure_count == nullptr) {
+            EXPECT_EQ(result.outcome, Outcome::kCommitted);
+          } else if (!result.is_committed()) {
+            ++*failure_count;
+          }
           commit_counts[caller] += result.is_committed() ? 1 : 0;
           scenario.now() < end_time ? start_call(caller) : void(--running_count);
         });
@@ -64,6 +70,16 @@ TEST(OverlappingWriteScenario, ContendersCommitNearlyAsOftenAsOneCallerAndNoneSt
 
 TEST(OverlappingWriteScenario, ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves) {
   CompareContendersWithOneCaller(/*uses_scripts=*/true);
+}
+
+// The callers form several queues, whose first attempts abort each other. One caller alone commits
+// over 500 times, and a collapse leaves about 10.
+TEST(OverlappingWriteScenario, ScriptsInSeveralQueuesDoNotCollapse) {
+  Scenario scenario;
+  int failure_count = 0;
+  EXPECT_GE(Sum(RunCallers(scenario, 96, /*uses_scripts=*/true, /*seed=*/12, &failure_count)), 200);
+  EXPECT_LE(failure_count, 12);
+  scenario.FinishAndCheck();
 }
 
 // At any other home the trades would lock the bank, and send its further trades there too.
