@@ -94,9 +94,9 @@ class Pipeline {
       }};
   ReplyBudget::Account budget_{server_.reply_budget, [this] { on_progress_(); }};
   BacklogScheduler::Account backlog_account_{server_.backlog_scheduler, [this] {
-    deadlines_.RecordProgress();
-    on_progress_();
-  }};
+                                               deadlines_.RecordGrant();
+                                               on_progress_();
+                                             }};
   Timer budget_timer_{server_.runtime, [this] { HandleBudgetTimeout(); }};
   Timer space_timer_{server_.runtime, [this] { on_progress_(); }};
   // The reply of the latest write with values predicts the next. Empty before the first.

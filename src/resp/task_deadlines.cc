@@ -28,7 +28,8 @@ Duration TaskDeadlines::ComputeTimeout(const QueuedTask& queued) const {
   if (progress_time_ + late_timeout_ <= queued.deadline) {
     end_time = std::min(end_time, queued.deadline + late_timeout_ * 3 / 2);
   }
-  return std::max({end_time - GetTime(), remaining, late_timeout_});
+  end_time = std::max({end_time, grant_time_ + reply_timeout_, queued.deadline});
+  return std::max(end_time - GetTime(), late_timeout_);
 }
 
 Duration TaskDeadlines::ComputeMaxWait(const QueuedTask& queued) const {

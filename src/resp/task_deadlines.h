@@ -24,8 +24,11 @@ class TaskDeadlines {
   // For a call that has failed without an answer from its keys. Unless `is_final`, it is retried.
   bool HasTimedOut(const QueuedTask& first, bool is_final) const;
   void RecordTimeout(const QueuedTask& stalled, TaskQueue& queue);
-  // A task has got an answer from the cluster, or has ended a wait for this server's core.
+  // A task has got an answer from the cluster.
   void RecordProgress() { progress_time_ = GetTime(); }
+  // A wait for this server's core has ended. It says nothing about the cluster, so the timeout
+  // starts again.
+  void RecordGrant() { grant_time_ = GetTime(); }
 
  private:
   Time GetTime() const { return server_.runtime.GetTime(); }
@@ -35,6 +38,7 @@ class TaskDeadlines {
   const Duration reply_timeout_ = server_.options.reply_timeout;
   const Duration late_timeout_ = server_.options.tuning.late_call_timeout;
   Time progress_time_ = GetTime() - reply_timeout_;
+  Time grant_time_ = progress_time_;
   Time late_input_end_time_ = Time::min();
   bool is_timeout_confined_ = false;  // The latest one says nothing about other, healthy keys.
 };

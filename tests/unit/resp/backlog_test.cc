@@ -91,7 +91,7 @@ TEST_F(BacklogSchedulerTest, DelaysNothingWhileTheCoreIsIdle) {
 }
 
 // A call carries two commands. A check of the key "empty" fails, and a write of the key "hot" takes
-// 1 s. The trader has the oldest backlog, and so gets only the calls of overdue connections.
+// 1.5 s. The trader has the oldest backlog, and so gets only the calls of overdue connections.
 class BackloggedTraderTest : public BacklogSchedulerTest {
  protected:
   void SetUp() override {
@@ -109,8 +109,8 @@ class BackloggedTraderTest : public BacklogSchedulerTest {
     if (has_key("empty")) {
       result.outcome = Outcome::kCheckFailed;
     } else if (has_key("hot")) {
-      duration = std::min<Duration>(call.options.timeout, 1s);
-      if (duration < 1s) result.outcome = Outcome::kUnknown;
+      duration = std::min<Duration>(call.options.timeout, 1500ms);
+      if (duration < 1500ms) result.outcome = Outcome::kUnknown;
     }
     if (result.is_committed()) result.results.resize(call.operations.size());
     server_process_.Schedule(duration,
