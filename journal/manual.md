@@ -25,15 +25,15 @@ the JSON keep `backup`, since a rename would break users' scripts; the glossary 
 | --- | --- | --- |
 | guide | 1,057 | 2,565 |
 | guarantees | 3,068 | 2,095 |
-| Commands, scripts and clients (6 pages) | 6,299 | 3,783 |
-| Installation and operation (9 pages) | 10,682 | 7,627 |
+| Commands, scripts and clients (6 pages) | 6,299 | 3,789 |
+| Installation and operation (9 pages) | 10,682 | 7,665 |
 | architecture | 3,223 | 1,411 |
-| internals, from controller, failover, transport and datagrams | 7,526 | 1,287 |
+| internals, from controller, failover, transport and datagrams | 7,526 | 1,286 |
 | formats, with log-format | 3,110 | 1,110 |
-| testing, from simulator, chaos and verification | 5,446 | 887 |
+| testing, from simulator, chaos and verification | 5,446 | 902 |
 | benchmark | 2,189 | 748 |
 | performance, scaling and known-issues | 3,684 | 3,684 |
-| All | 46,284 | 25,197 |
+| All | 46,284 | 25,255 |
 
 About 19,000 words of rules and constants are now in the sections "Details from the manual" of these entries. They were moved
 unchanged, apart from their links, so the repository as a whole has more words than before, and those sections will age with the journal.
@@ -60,7 +60,7 @@ The README's blocks ran as written, on two shared cores, once each, with program
 | --- | --- |
 | A fresh clone | The scripted trade committed; 5.8 s. The build comes on top. It was not timed, and takes many CPU-minutes without a cache, so five minutes hold only from a built program |
 | The Debian package as it was | Impossible: it had no README, no client package and no example, and the README named only `build/release/bin/pairkv` |
-| The package now, extracted outside the checkout | 6.1 s. `test_install.py` runs that example from each installation |
+| The package now, extracted outside the checkout, without `apt-get` | 4.7 s. `test_install.py` runs that example from each installation |
 | Node, with `npm install` from the package | 1.4 s for the installation; the script committed |
 
 The package installs no etcd, on purpose, so the README names it. The guide's first form printed `status` directly after a kill. In one of four runs the
