@@ -14,32 +14,54 @@ namespace {
 
 constexpr size_t kIdlePollsPerSeek = 100;
 
-}  // namespace
-
-// The first segment after a lost end continues from an earlier position, and has the transactions
-// of the lost range at later timestamps. So it is no start for a replay that ends before it.
-absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
-                                                             CutVersions cut, FeedTimestamp until) {
-  PAIRKV_TRY_VALUE(segments, ListSegments(storage));
-  std::vector<FeedTimestamp> starts;
-  for (const auto& [start, byte_count] : segments) {
-    if (start <= until) starts.push_back(start);
-  }
-  std::optional<FeedTimestamp> replay_start;
+// Returns the start and the position of the last of the segments at `starts` that satisfy
+// `is_early`, which precede the others.
+absl::StatusOr<std::optional<std::pair<FeedTimestamp, FeedPosition>>> FindLastSegment(
+    BackupStorage& storage, std::vector<FeedTimestamp> starts,
+    absl::FunctionRef<bool(const FeedPosition&)> is_early) {
+  std::optional<std::pair<FeedTimestamp, FeedPosition>> found;
   for (size_t low = 0, high = starts.size(); low < high;) {
     const size_t middle = low + (high - low) / 2;
     PAIRKV_TRY_VALUE(position, SegmentReader(storage, starts[middle]).ReadStartPosition());
     if (!position) {  // It is empty, damaged or pruned.
       starts.erase(starts.begin() + static_cast<ptrdiff_t>(middle));
       --high;
-    } else if (position->IsInCut(cut)) {
-      replay_start = starts[middle];
+    } else if (is_early(*position)) {
+      found.emplace(starts[middle], *std::move(position));
       low = middle + 1;
     } else {
       high = middle;
     }
   }
-  return replay_start;
+  return found;
+}
+
+}  // namespace
+
+// The first segment after a lost end continues from an earlier position, and has the transactions
+// of the lost range at later timestamps. So it is no start for a replay that ends before it.
+absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
+                                                             CutVersions cut,
+                                                             int64_t backup_time_ms,
+                                                             FeedTimestamp until) {
+  PAIRKV_TRY_VALUE(segments, ListSegments(storage));
+  std::vector<FeedTimestamp> starts;
+  for (const auto& [start, byte_count] : segments) {
+    if (start <= until) starts.push_back(start);
+  }
+  const auto precedes_backup = [&](const FeedPosition& position) {
+    return std::cmp_less_equal(position.rewind_time_ms, backup_time_ms);
+  };
+  PAIRKV_TRY_VALUE(last, FindLastSegment(storage, starts, precedes_backup));
+  if (!last) return std::nullopt;
+  const uint64_t rewind_time_ms = last->second.rewind_time_ms;
+  const auto is_early = [&](const FeedPosition& position) {
+    return position.rewind_time_ms == rewind_time_ms ? position.IsInCut(cut)
+                                                     : position.rewind_time_ms < rewind_time_ms;
+  };
+  PAIRKV_TRY_VALUE(start, FindLastSegment(storage, starts, is_early));
+  if (!start || start->second.rewind_time_ms != rewind_time_ms) return std::nullopt;
+  return start->first;
 }
 
 absl::Status ArchiveReader::ReadEvents(FeedTimestamp until, EventVisitor visit) {

@@ -11,9 +11,12 @@
 namespace pairkv {
 
 // Returns a timestamp up to which the backup with `cut` has every event, at most one segment before
-// the last such timestamp up to `until`. Returns nullopt if the archive starts too late.
+// the last such timestamp up to `until`. Returns nullopt if the archive starts too late. The
+// backup's Unix time only tells on which side of a FeedLoss::is_rewind it was taken.
 absl::StatusOr<std::optional<FeedTimestamp>> FindReplayStart(BackupStorage& storage,
-                                                             CutVersions cut, FeedTimestamp until);
+                                                             CutVersions cut,
+                                                             int64_t backup_time_ms,
+                                                             FeedTimestamp until);
 
 class ArchiveReader {
  public:

@@ -117,7 +117,7 @@ absl::Status ArchiveWriter::AppendBlock(const NewBlock& block) {
   }
   // An earlier call may have failed after the block's sync.
   if (position_.watermark != block.position.watermark) PAIRKV_TRY(WriteBlock(block));
-  if (block_count_ == 0) PAIRKV_TRY(StartSegment(position_.watermark));  // Instead of the seal.
+  if (block_count_ == 0) PAIRKV_TRY(StartSegment(position_.watermark));  // Also a seal.
   return RecordExtent(position_.watermark);
 }
 
@@ -157,9 +157,12 @@ absl::Status ArchiveWriter::WriteBlock(const NewBlock& block) {
     StartSegment(block.start).IgnoreError();
     return status;
   }
+  // A replay on a backup from after a rewind needs a segment that starts after it.
+  const bool ends_segment = block.position.rewind_time_ms != position_.rewind_time_ms;
   position_ = block.position;
   gap_end_ms_ = gap_end_ms;
-  if (WriteAndSync({cluster_id_, end, end}, {}, {}).ok()) block_count_ = block_count + 1;
+  if (WriteAndSync({cluster_id_, end, end}, {}, {}).ok() && !ends_segment)
+    block_count_ = block_count + 1;
   return absl::OkStatus();
 }
 

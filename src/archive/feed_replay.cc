@@ -119,7 +119,7 @@ absl::StatusOr<std::unique_ptr<FeedReplay>> FeedReplay::Create(BackupStorage& ar
         "backup {} has no position in the feed, because {}", manifest.number,
         manifest.unproven_buckets.empty() ? "it has format 1 or 2" : "it has unproven buckets"));
   }
-  PAIRKV_TRY_VALUE(start, FindReplayStart(archive, cut, first_time));
+  PAIRKV_TRY_VALUE(start, FindReplayStart(archive, cut, manifest.unix_time_ms, first_time));
   if (!start) {
     return absl::OutOfRangeError(
         fmt::format("{} starts at {}, and lacks the first transactions after backup {}",

@@ -75,7 +75,9 @@ void BackupRestorer::QueueFirstRequests() {
 std::string BackupRestorer::EncodeStandbyMarker(BucketId bucket) const {
   const BackupManifest& manifest = reader_.manifest();
   if (!options_.is_standby) return "";
-  return EncodeToString(StandbyMarker{manifest.cluster_id, manifest.entries[bucket].max_version});
+  return EncodeToString(StandbyMarker{.source_cluster = manifest.cluster_id,
+                                      .cut_version = manifest.entries[bucket].max_version,
+                                      .backup_time_ms = manifest.unix_time_ms});
 }
 
 void BackupRestorer::QueueState(BucketId bucket) {

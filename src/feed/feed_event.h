@@ -35,7 +35,8 @@ enum class FeedEventKind : uint8_t {
   kClientWrite,
   kNodeWrite,  // As ChangeKind::kNodeWrite.
   // Transactions may be missing here. Each was applied in the bucket of a part, at or below its
-  // version. A feed starts with one or more gaps.
+  // version. A feed starts with one or more gaps. That of a FeedLoss::is_rewind has the highest
+  // possible version, so that no backup is replayed across it.
   kGap,
 };
 
@@ -68,7 +69,11 @@ struct FeedPosition {
   ClusterId cluster_id = 0;             // 0 for the start of a feed.
   FeedTimestamp watermark = 0;          // Every later event has a higher timestamp.
   std::vector<BucketPosition> buckets;  // By ID.
-  PAIRKV_FIELDS(cluster_id, watermark, buckets)
+  uint64_t max_record_time_ms = 0;      // Of all records before the cursors.
+  // When the reader met the last FeedLoss::is_rewind, or 0. The versions of `buckets` are
+  // comparable only to those of a backup between that and the next one.
+  uint64_t rewind_time_ms = 0;
+  PAIRKV_FIELDS(max_record_time_ms, rewind_time_ms, cluster_id, watermark, buckets)
 
   // Returns true if FeedEvent::IsInCut holds for all earlier events, so that a replay on top of the
   // backup may start here.

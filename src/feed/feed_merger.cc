@@ -17,15 +17,24 @@ size_t CountBufferedBytes(const FeedPart& part) {
 
 }  // namespace
 
-FeedMerger::FeedMerger(const FeedPosition& position) : streams_(position.buckets.size()) {
+FeedMerger::FeedMerger(const FeedPosition& position)
+    : streams_(position.buckets.size()), max_record_time_ms_(position.max_record_time_ms) {
   for (size_t index = 0; index < streams_.size(); ++index) {
     const FeedPosition::BucketPosition& bucket = position.buckets[index];
     Stream& stream = streams_[index];
     stream.cursor = bucket.cursor;
     stream.max_version = bucket.max_version;
+    stream.max_record_time_ms = position.max_record_time_ms;
     stream.skipped_versions = bucket.delivered_versions;
     std::ranges::sort(stream.skipped_versions, std::greater());
   }
+}
+
+bool FeedMerger::ShowsRewind(const FeedChunk& chunk) const {
+  if (!chunk.loss || chunk.bucket >= streams_.size()) return false;
+  const Stream& stream = streams_[chunk.bucket];
+  return chunk.loss->cursor == stream.cursor &&
+         (chunk.loss->is_rewind || chunk.loss->dropped_version < stream.max_version);
 }
 
 bool FeedMerger::AddChunk(const FeedChunk& chunk, uint64_t node_time_ms, uint64_t request_round,
@@ -50,6 +59,8 @@ bool FeedMerger::AddChunk(const FeedChunk& chunk, uint64_t node_time_ms, uint64_
       return false;
     }
     if (record.time_ms != 0) stream.last_time_ms = std::min(record.time_ms, node_time_ms);
+    stream.max_record_time_ms = std::max(stream.max_record_time_ms, record.time_ms);
+    max_record_time_ms_ = std::max(max_record_time_ms_, record.time_ms);
     AddRecord(chunk.bucket, cursor, record, round);
   }
   stream.cursor.offset = end_offset;

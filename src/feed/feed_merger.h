@@ -30,8 +30,13 @@ class FeedMerger {
   const FeedCursor& GetCursor(BucketId bucket) const { return streams_[bucket].cursor; }
   // Of the incomplete record before that cursor.
   size_t GetPartialBytes(BucketId bucket) const { return streams_[bucket].remainder.size(); }
+  // As FeedRequest::Item::max_time_ms, for one bucket and for all.
+  uint64_t GetMaxRecordTimeMs(BucketId bucket) const { return streams_[bucket].max_record_time_ms; }
+  uint64_t max_record_time_ms() const { return max_record_time_ms_; }
   size_t buffered_bytes() const { return buffered_bytes_; }
 
+  // Whether `chunk` has a FeedLoss::is_rewind, or begins a change log below the delivered versions.
+  bool ShowsRewind(const FeedChunk& chunk) const;
   // Ignores a chunk for an outdated cursor. Returns false if `chunk` is malformed. `node_time_ms`
   // is that of its reply.
   [[nodiscard]] bool AddChunk(const FeedChunk& chunk, uint64_t node_time_ms, uint64_t request_round,
@@ -80,6 +85,7 @@ class FeedMerger {
     std::vector<uint64_t> skipped_versions;
     uint64_t max_version = 0;
     uint64_t last_time_ms = 0;
+    uint64_t max_record_time_ms = 0;
     std::optional<FeedLoss> loss;  // Until its gap is delivered.
     Probe probe;
   };
@@ -100,6 +106,7 @@ class FeedMerger {
   std::list<Transaction> transactions_;
   absl::flat_hash_map<AttemptId, Transaction*> incomplete_;
   std::priority_queue<ReadyItem, std::vector<ReadyItem>, std::greater<>> ready_;
+  uint64_t max_record_time_ms_;
   uint64_t last_number_ = 0;
   size_t buffered_bytes_ = 0;
 };

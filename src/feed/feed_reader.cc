@@ -27,15 +27,19 @@ class FeedReader::Implementation {
         handler_(handler),
         channels_(runtime, options_.seed_addresses, options_.password, options_.position.cluster_id,
                   [this](uint64_t round, const FeedReply& reply) { return OnReply(round, reply); }),
-        watermark_(options_.position.watermark) {
+        watermark_(options_.position.watermark),
+        max_record_time_ms_(options_.position.max_record_time_ms),
+        rewind_time_ms_(options_.position.rewind_time_ms) {
     poll_timer_.Defer();
   }
 
   FeedPosition GetPosition() const {
     if (!merger_) return options_.position;
-    return {channels_.cluster_id(), watermark_, merger_->GetPositions()};
+    return {channels_.cluster_id(), watermark_, merger_->GetPositions(), max_record_time_ms_,
+            rewind_time_ms_};
   }
   void Acknowledge(const FeedPosition& position) {
+    if (position.rewind_time_ms != rewind_time_ms_) return;
     for (size_t index = 0; index < std::min(buckets_.size(), position.buckets.size()); ++index) {
       buckets_[index].acknowledged = position.buckets[index].cursor;
     }
@@ -74,6 +78,7 @@ class FeedReader::Implementation {
   FeedRequest BuildRequest(std::span<const BucketId> buckets);
   bool OnReply(uint64_t round, const FeedReply& reply);
   void RecordAnswer(BucketId bucket, uint64_t round, bool is_at_end);
+  void RestartAfterRewind();
   void FinishRound();
   void DeliverEvents();
 
@@ -86,6 +91,10 @@ class FeedReader::Implementation {
   FeedSettings
       settings_;  // The newest ones. The requests take them to a bucket that has lost them.
   FeedTimestamp watermark_;
+  // These two are as in FeedPosition. The first follows the merger's only once every bucket has
+  // verified its cursor, so that it has no time from after an undetected rewind.
+  uint64_t max_record_time_ms_;
+  uint64_t rewind_time_ms_;
   uint64_t round_ = 1;
   size_t answered_count_ = 0;  // Of the buckets, in `round_`.
   NodeTimes times_;
@@ -127,7 +136,8 @@ FeedRequest FeedReader::Implementation::BuildRequest(std::span<const BucketId> b
                               (progress.is_awaited && progress.answered_round < round_);
     const bool is_paused = is_paused_ || !should_fetch;
     request.items.push_back({bucket, cursor, SubtractSaturating(cursor.offset, acknowledged_offset),
-                             is_paused, progress.is_awaited, merger_->GetPartialBytes(bucket)});
+                             is_paused, progress.is_awaited, merger_->GetPartialBytes(bucket),
+                             merger_->GetMaxRecordTimeMs(bucket)});
     if (is_paused && !is_paused_) RecordAnswer(bucket, round_, /*is_at_end=*/false);
   }
   return request;
@@ -161,9 +171,12 @@ bool FeedReader::Implementation::OnReply(uint64_t round, const FeedReply& reply)
   for (const BucketId bucket : reply.idle_buckets) record_fetch(bucket, /*is_at_end=*/true, 0);
   for (Decoder decoder(reply.chunks); !decoder.empty();) {
     FeedChunk chunk;
-    if (!decoder.Read(chunk) || !merger_->AddChunk(chunk, reply.unix_time_ms, round, round_)) {
-      return false;
+    if (!decoder.Read(chunk)) return false;
+    if (merger_->ShowsRewind(chunk)) {
+      if (!is_paused_) RestartAfterRewind();
+      return true;
     }
+    if (!merger_->AddChunk(chunk, reply.unix_time_ms, round, round_)) return false;
     record_fetch(chunk.bucket, chunk.is_at_end, chunk.next_time_ms);
   }
   return true;
@@ -175,6 +188,26 @@ void FeedReader::Implementation::RecordAnswer(BucketId bucket, uint64_t round, b
   progress.is_at_end = is_at_end;
   if (std::exchange(progress.answered_round, round) == round) return;
   if (++answered_count_ == buckets_.size()) round_timer_.Defer();
+}
+
+// It continues like a new reader. The gap is delivered at once, so that no position lacks it.
+void FeedReader::Implementation::RestartAfterRewind() {
+  FeedPosition position;
+  position.buckets.resize(buckets_.size());
+  merger_.emplace(position);
+  buckets_.assign(buckets_.size(), {});
+  round_timer_.Stop();
+  answered_count_ = 0;
+  ++round_;
+  max_record_time_ms_ = 0;
+  rewind_time_ms_ = std::max(rewind_time_ms_ + 1, static_cast<uint64_t>(runtime_.GetUnixTimeMs()));
+  if (watermark_ == 0) return;
+  ++watermark_;
+  handler_.OnBatch({watermark_ - 1,
+                    watermark_,
+                    {FeedEvent{.kind = FeedEventKind::kGap,
+                               .timestamp = watermark_,
+                               .parts = {{.version = UINT64_MAX}}}}});
 }
 
 void FeedReader::Implementation::FinishRound() {
@@ -214,6 +247,7 @@ void FeedReader::Implementation::DeliverEvents() {
   FeedBatch batch{watermark_};
   if (watermark_ == 0) watermark_ = compute_complete_timestamp();
   batch.events = merger_->TakeEvents(due_time_ms_);
+  max_record_time_ms_ = merger_->max_record_time_ms();
   for (FeedEvent& event : batch.events) {
     event.timestamp = watermark_ =
         std::max(watermark_ + 1, std::min(event.commit_time_ms, now_ms) * kTimestampsPerMs);

@@ -24,7 +24,8 @@ struct StandbyMarker {
   // The FeedTimestamp up to which the cluster has every event. It is 0 until the first replay, and
   // outside kStandbyHome.
   uint64_t position = 0;
-  PAIRKV_FIELDS(source_cluster, cut_version, position)
+  int64_t backup_time_ms = 0;  // The BackupManifest::unix_time_ms of that backup.
+  PAIRKV_FIELDS(source_cluster, cut_version, position, backup_time_ms)
 };
 
 // In the flags of an OpCode::kReplay, which then only deletes kStandbyKey.

@@ -23,7 +23,9 @@ struct FeedRequest {
     bool is_paused = false;      // Only acknowledges, and gets no FeedChunk.
     bool is_probe = false;       // Gets a FeedChunk with `prepared_attempts`, even without records.
     uint64_t partial_bytes = 0;  // Of the record that `cursor` lies in, before it.
-    PAIRKV_FIELDS(bucket, cursor, unacknowledged_bytes, is_paused, is_probe, partial_bytes)
+    uint64_t max_time_ms = 0;    // No record that ends up to `cursor` has a higher time.
+    PAIRKV_FIELDS(bucket, cursor, unacknowledged_bytes, is_paused, is_probe, partial_bytes,
+                  max_time_ms)
   };
   uint64_t id = 0;
   MapVersion map_version = 0;  // As in CutRequest.
@@ -37,7 +39,10 @@ struct FeedRequest {
 struct FeedLoss {
   FeedCursor cursor;
   uint64_t dropped_version = 0;  // No change that is missing was applied above it.
-  PAIRKV_FIELDS(cursor, dropped_version)
+  // The log never had what precedes `cursor`, because the cluster has returned to a copy of its
+  // files. So delivered transactions are undone, and their versions are used again.
+  bool is_rewind = false;
+  PAIRKV_FIELDS(cursor, dropped_version, is_rewind)
 };
 
 // A committed state of a bucket's change log. With a `loss` or `prepared_attempts`, the primary's

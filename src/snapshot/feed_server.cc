@@ -38,12 +38,19 @@ bool ContainsCursor(const ChangeLog& log, const FeedCursor& cursor) {
          cursor.offset >= log.header.start.offset && cursor.offset <= log.GetEnd().offset;
 }
 
-// Returns the position from which the sender of `cursor` continues. One beyond the end is from
-// another history, and no record is known to be new to its sender.
+// Returns the position from which the sender of `cursor`, which is not beyond `log`, continues.
 FeedCursor FindChunkStart(const ChangeLog& log, const FeedCursor& cursor) {
-  if (cursor.stream_id != log.header.start.stream_id) return log.header.start;
-  return {cursor.stream_id,
-          std::clamp(cursor.offset, log.header.start.offset, log.GetEnd().offset)};
+  return ContainsCursor(log, cursor) ? cursor : log.header.start;
+}
+
+// Returns false if the records before the cursor of `item` are not those that its sender has read.
+// Those of a cluster that has returned to a copy of its files are younger.
+bool HasRecordsOfItem(const ChangeLog& log, const FeedRequest::Item& item) {
+  const uint64_t end_offset = SubtractSaturating(item.cursor.offset, item.partial_bytes);
+  if (!ContainsCursor(log, item.cursor) || end_offset <= log.header.start.offset) return true;
+  ChangeScanner scanner(log, log.header.start.offset);
+  while (scanner.end_offset() < end_offset) scanner.Advance();
+  return scanner.end_offset() == end_offset && scanner.time_ms() <= item.max_time_ms;
 }
 
 void PrefetchLaterItems(const BucketTable& buckets, std::span<const FeedRequest::Item> items) {
@@ -98,7 +105,8 @@ void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
 }
 
 void FeedServer::OnRequest(Channel& channel, const FeedRequest& request) {
-  OnClose(channel);
+  DropReply(channel);
+  if (std::exchange(verified_channel_, &channel) != &channel) is_verified_.clear();
   const auto pending = pending_replies_.try_emplace(++last_reply_number_).first;
   pending->second.channel = &channel;
   FeedReply& reply = pending->second.reply;
@@ -117,6 +125,11 @@ void FeedServer::OnRequest(Channel& channel, const FeedRequest& request) {
 }
 
 void FeedServer::OnClose(const Channel& channel) {
+  if (verified_channel_ == &channel) verified_channel_ = nullptr;
+  DropReply(channel);
+}
+
+void FeedServer::DropReply(const Channel& channel) {
   std::erase_if(pending_replies_, [&](const auto& pending) {
     if (pending.second.channel != &channel) return false;
     account_.RemoveBytes(pending.second.chunks.size());
@@ -174,6 +187,10 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
     Bucket* bucket = context_.buckets.FindPrimary(item.bucket);
     if (bucket == nullptr || !bucket->state.IsFeedOn()) continue;
     const ChangeLog& log = *bucket->state.change_log();
+    if (!VerifyCursor(log, item)) {
+      if (!item.is_paused) AddRewindChunk(pending, *bucket, item.cursor);
+      continue;
+    }
     const FeedCursor acknowledged{
         item.cursor.stream_id, SubtractSaturating(item.cursor.offset, item.unacknowledged_bytes)};
     const bool is_turn = (pending->first + item.bucket) % kRequestsPerTrim == 0;
@@ -211,17 +228,28 @@ void FeedServer::ReadItems(const FeedRequest& request, PendingReplies::iterator 
   }
 }
 
+bool FeedServer::VerifyCursor(const ChangeLog& log, const FeedRequest::Item& item) {
+  if (item.cursor.TieFields() > log.GetEnd().TieFields()) return false;
+  if (item.bucket >= is_verified_.size()) is_verified_.resize(item.bucket + 1);
+  if (!is_verified_[item.bucket]) is_verified_[item.bucket] = HasRecordsOfItem(log, item);
+  return is_verified_[item.bucket];
+}
+
+// The confirmation discards the chunk of a primary that has been replaced, and so lacks records.
+void FeedServer::AddRewindChunk(PendingReplies::iterator pending, Bucket& bucket,
+                                const FeedCursor& cursor) {
+  ByteBuffer& chunks = pending->second.chunks;
+  const size_t offset = chunks.size();
+  Encoder(chunks).Write(FeedChunk{bucket.id, {}, FeedLoss{.cursor = cursor, .is_rewind = true}});
+  AddAnswer(pending, bucket, chunks.size() - offset, /*needs_confirmation=*/true);
+}
+
 bool FeedServer::AppendChunk(const Bucket& bucket, const FeedRequest::Item& item,
                              const BacklogRead& read, ByteBuffer& chunks) {
   const BucketState& state = bucket.state;
   const ChangeLog& log = *state.change_log();
   FeedChunk chunk{bucket.id, FindChunkStart(log, item.cursor)};
-  if (chunk.start != item.cursor) {
-    const bool is_beyond_end =
-        item.cursor.stream_id == chunk.start.stream_id && item.cursor.offset > chunk.start.offset;
-    chunk.loss = {item.cursor, is_beyond_end ? state.table().ToClientVersion(state.position().index)
-                                             : log.header.dropped_version};
-  }
+  if (chunk.start != item.cursor) chunk.loss = {item.cursor, log.header.dropped_version};
   ByteBuffer buffer;
   chunk.bytes =
       log.bytes.GetRange(chunk.start.offset - log.header.start.offset, read.byte_count, buffer);

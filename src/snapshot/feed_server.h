@@ -58,9 +58,13 @@ class FeedServer {
   };
   using PendingReplies = std::map<uint64_t, PendingReply>;
 
+  void DropReply(const Channel& channel);
   void AdoptSettings(const FeedSettings& settings);
   void DescribeNode(const FeedRequest& request, FeedReply& reply) const;
   void ReadItems(const FeedRequest& request, PendingReplies::iterator pending);
+  // Returns false if the cursor of `item` is from another history of `log`.
+  bool VerifyCursor(const ChangeLog& log, const FeedRequest::Item& item);
+  void AddRewindChunk(PendingReplies::iterator pending, Bucket& bucket, const FeedCursor& cursor);
   // Returns false if the primary must confirm its epoch, because the chunk says what it lacks.
   static bool AppendChunk(const Bucket& bucket, const FeedRequest::Item& item,
                           const BacklogRead& read, ByteBuffer& chunks);
@@ -81,6 +85,10 @@ class FeedServer {
   uint64_t last_reply_number_ = 0;
   MemoryAccount account_{context_.runtime.memory_pool()};  // Of the pending chunks.
   FeedSettings checked_settings_;  // Of the last FeedUsage. They make most checks unnecessary.
+  // The buckets whose records matched a cursor from that channel. A return to a copy of the files
+  // ends every channel, so one scan for each is enough.
+  const Channel* verified_channel_ = nullptr;
+  std::vector<bool> is_verified_;
   // The acknowledged cursors of the last request. The next one repeats those that remain.
   std::vector<std::pair<BucketId, FeedCursor>> due_trims_;
   Timer trim_timer_{context_.runtime, [this] { TrimNextSlice(); }};

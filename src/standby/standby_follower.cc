@@ -75,7 +75,7 @@ absl::Status StandbyFollower::StartReading(const StandbyState& state) {
   }
   read_position_ = marker_.position;
   if (read_position_ == 0) {
-    PAIRKV_TRY_VALUE(start, FindReplayStart(archive_, cut_, extent.end));
+    PAIRKV_TRY_VALUE(start, FindReplayStart(archive_, cut_, marker_.backup_time_ms, extent.end));
     if (!start) {
       return absl::OutOfRangeError(fmt::format(
           "{} starts at {}, and lacks the first transactions after the standby's backup",

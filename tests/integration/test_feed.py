@@ -11,6 +11,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import pytest
 import redis
 from backup_support import read_keys, write_sample_keys
 from harness import (
@@ -250,6 +251,44 @@ def test_lost_segments_are_reported_and_the_archiver_continues(
     lines = parse_lines(run_pairkv("feed", "read", archive, "--skip-gaps").stdout)
     assert [lines[0]["kind"], lines[1]["kind"]] == ["transaction", "gap"]
     assert lines[-1]["changes"][0]["value"] == " third"
+
+
+# The bucket's change log then ends before the archiver's cursor, at it, or after it.
+@pytest.mark.parametrize("write_count", [2, 3, 4])
+def test_no_replay_crosses_a_return_to_copied_files(
+    cluster: Cluster, tmp_path: Path, write_count: int
+) -> None:
+    backups, archive, copy = tmp_path / "backups", tmp_path / "feed", tmp_path / "copy"
+
+    def append_letters(letters: str) -> None:
+        cluster.wait_until_balanced()
+        for letter in letters:
+            cluster.connect().append("key", letter)
+
+    cluster.run("feed", "on")
+    append_letters("a")
+    cluster.run("cluster", "down")
+    shutil.copytree(cluster.directory, copy)
+    cluster.run("cluster", "up")
+    with run_archiver(cluster, archive):
+        append_letters("bbb")
+        cluster.run("backup", "create", "--to", backups)
+        wait_for_position(archive)
+    cluster.run("cluster", "down")
+    shutil.rmtree(cluster.directory)
+    copy.rename(cluster.directory)
+    cluster.run("cluster", "up")
+    append_letters("c" * write_count)
+    with run_archiver(cluster, archive):
+        for command in (["feed", "read", archive], ["backup", "export", backups, "--until", "end"]):
+            result = run_pairkv(*command, check=False)
+            assert result.returncode == 1 and "has a gap" in result.stderr, result.stderr
+        later_backups = tmp_path / "later"
+        cluster.run("backup", "create", "--to", later_backups)
+        append_letters("d")
+        end = wait_for_position(archive)
+    export = run_pairkv("backup", "export", later_backups, "--until", end)
+    assert json.loads(export.stdout)["value"] == "a" + "c" * write_count + "d"
 
 
 def test_import_and_rollback_wait_for_the_archiver(cluster: Cluster, tmp_path: Path) -> None:

@@ -239,8 +239,25 @@ TEST(ArchiveFilesTest, ReplayIntoALostEndStartsBeforeIt) {
   EXPECT_EQ(writer.lost_range(), (FeedRange{end - 9, end}));
   EXPECT_EQ(EncodeToString(writer.position().buckets), EncodeToString(intact_position.buckets));
   const std::vector<uint64_t> cut(kPositionBucketCount, 100);
-  EXPECT_EQ(FindReplayStart(storage, cut, end).value(), kFirstStart);
-  EXPECT_EQ(FindReplayStart(storage, cut, end + 2).value(), end + 1);
+  EXPECT_EQ(FindReplayStart(storage, cut, 0, end).value(), kFirstStart);
+  EXPECT_EQ(FindReplayStart(storage, cut, 0, end + 2).value(), end + 1);
+}
+
+TEST(ArchiveFilesTest, ReplayStartsOnTheSameSideOfARewindAsItsBackup) {
+  constexpr int64_t kRewindTimeMs = 50;
+  FaultyStorage storage;
+  ArchiveWriter writer = FillArchive(storage, 7, 3);
+  const NewBlock block = MakeNextBlock(
+      {.watermark = writer.position().watermark, .rewind_time_ms = kRewindTimeMs}, 0, "");
+  ASSERT_TRUE(writer.AppendBlock(block).ok());
+  ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 2, "")).ok());
+  for (const uint64_t version : {0, 100}) {
+    const std::vector<uint64_t> cut(kPositionBucketCount, version);
+    EXPECT_EQ(FindReplayStart(storage, cut, kRewindTimeMs - 1, UINT64_MAX).value(),
+              kFirstStart + (version == 0 ? 0 : 18));
+    EXPECT_EQ(FindReplayStart(storage, cut, kRewindTimeMs + 1, UINT64_MAX).value(),
+              block.position.watermark);
+  }
 }
 
 TEST(ArchiveFilesTest, RunningWriterLosesNoLaterBlockWithItsSegment) {
