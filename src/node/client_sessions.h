@@ -111,6 +111,7 @@ class ClientSessions final : public Responder,
   void Close(uint64_t session_id) override;
   std::vector<AdmissionController::ClientLoad> ListClientLoads() const override;
   void BroadcastCredit() override;
+  Duration GetCommitLatency() const override { return context_.commit_latency.value(); }
   void ContinueShutdown();
   void SendQueuedReplies();
 

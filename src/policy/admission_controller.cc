@@ -9,8 +9,11 @@ namespace {
 // A client learns a new rate with its next reply, which takes about 40 ms if there are a thousand.
 // Higher gains oscillate with that lag.
 constexpr double kCreditLagSeconds = 0.04;
-constexpr double kProportionalGain = 0.2;
-constexpr double kIntegralGainPerSecond = 0.8;
+constexpr double kProportionalGain = 0.16;
+constexpr double kIntegralGainPerSecond = 0.6;
+// The target delay falls by this share of the commit latency above AdmissionTuning::slow_commit_latency.
+constexpr double kSlowCommitShare = 0.5;
+constexpr double kMinTargetDelayShare = 1.0 / 3;
 constexpr double kMaxError = 1.5;
 constexpr double kMinError = -1;
 // A node's spare capacity is about inversely proportional to its queue delay, and so is the speed
@@ -27,6 +30,8 @@ constexpr Duration kLoadPeriod = std::chrono::milliseconds(128);
 // An overload is a congestion of this many intervals, whose delay is still near its peak.
 constexpr int kOverloadIntervalCount = 6;
 constexpr double kMinPeakShare = 0.9;
+// After a cut the peak decays at this rate, so that a queue which stops shrinking gets another cut.
+constexpr double kPeakDecayPerSecond = 3;
 // In a surge, the recent requests exceed the sustained rate by those of this time. Its delay and
 // its intervals then count several times.
 constexpr double kSurgeSeconds = 0.06;
@@ -61,6 +66,7 @@ void AdmissionController::EndInterval(Time now) {
   const double seconds = ConvertToSeconds(elapsed);
   const double total_rate = static_cast<double>(std::exchange(request_count_, 0)) / seconds;
   const double delay_rate = ConvertToSeconds(std::exchange(delay_sum_, {})) / seconds;
+  target_delay_seconds_ = ComputeTargetDelaySeconds();
   period_ = static_cast<uint32_t>(now / kLoadPeriod);
   UpdateAverage(mean_total_rate_, total_rate, seconds / kDelayAveragingSeconds);
   UpdateAverage(mean_delay_rate_, delay_rate, seconds / kDelayAveragingSeconds);
@@ -73,10 +79,11 @@ void AdmissionController::EndInterval(Time now) {
   surplus_count_ = surplus_count_ * std::exp(-seconds / kSurplusAveragingSeconds) +
                    (total_rate - sustained_rate_) * seconds;
   UpdateAverage(slow_delay_seconds_,
-                std::min(delay_seconds, ConvertToSeconds(tuning_.target_delay)),
+                std::min(delay_seconds, target_delay_seconds_),
                 seconds / kSlowDelayAveragingSeconds);
 
   const double old_base_rate = base_rate_;
+  if (congestion_.cut_time) congestion_.peak_delay_seconds *= std::exp(-kPeakDecayPerSecond * seconds);
   if (DetectOverload(delay_seconds)) CutRate(now);
   if (congestion_.interval_count == 0) {
     UpdateAverage(sustained_rate_, total_rate, seconds / kSustainedRateAveragingSeconds);
@@ -87,8 +94,17 @@ void AdmissionController::EndInterval(Time now) {
   if (needs_broadcast) handler_.BroadcastCredit();
 }
 
+// A trade waits for up to two commits, which leave the rest of its latency to the queues.
+double AdmissionController::ComputeTargetDelaySeconds() const {
+  const double max_seconds = ConvertToSeconds(tuning_.target_delay);
+  const double excess_seconds =
+      ConvertToSeconds(handler_.GetCommitLatency() - tuning_.slow_commit_latency);
+  return std::clamp(max_seconds - kSlowCommitShare * excess_seconds,
+                    kMinTargetDelayShare * max_seconds, max_seconds);
+}
+
 double AdmissionController::ComputeError(double delay_seconds) const {
-  const double ratio = delay_seconds / ConvertToSeconds(tuning_.target_delay);
+  const double ratio = delay_seconds / target_delay_seconds_;
   return std::log(std::max(ratio, std::exp(kMinError)));
 }
 
@@ -149,7 +165,7 @@ void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
   } else if (!congestion_.cut_time) {
     const double spare_rise =
         kRiseGainPerSecond *
-        (ConvertToSeconds(tuning_.target_delay) / std::max(slow_delay_seconds_, kMinDelaySeconds) -
+        (target_delay_seconds_ / std::max(slow_delay_seconds_, kMinDelaySeconds) -
          1);
     const double rise =
         std::max(-kIntegralGainPerSecond * error, std::min(spare_rise, kMaxRisePerSecond));

@@ -12,7 +12,7 @@ namespace pairkv {
 
 // The credit is a rate of new calls, because a window of one call for each of a thousand clients is
 // already too much. All clients get the same rate, so one that sends less is not limited. The queue
-// delay does not include the wait for a disk, a lock or another node, so none of these lowers it.
+// delay does not include the wait for a disk, a lock or another node, so none of these starts a limit.
 class AdmissionController {
  public:
   // The recent requests of one client.
@@ -31,6 +31,8 @@ class AdmissionController {
     virtual std::vector<ClientLoad> ListClientLoads() const = 0;
     // rate() has fallen sharply, so the active clients must not wait for a reply to learn it.
     virtual void BroadcastCredit() = 0;
+    // Returns the median time until both copies have synced a write.
+    virtual Duration GetCommitLatency() const = 0;
   };
 
   // Both arguments outlive the controller.
@@ -67,6 +69,7 @@ class AdmissionController {
   void EndInterval(Time now);
   // A congested node may handle few requests, while it works off their later steps.
   double GetTotalRate() const { return std::max(mean_total_rate_, sustained_rate_); }
+  double ComputeTargetDelaySeconds() const;
   // Returns the logarithm of the ratio of `delay_seconds` to the target, with a lower bound.
   double ComputeError(double delay_seconds) const;
   // Updates `congestion_`. Here and below, `delay_seconds` is the mean of the last interval.
@@ -82,6 +85,7 @@ class AdmissionController {
   Handler& handler_;
   uint32_t period_ = 0;  // See ClientLoad.
   Time interval_start_time_{};
+  double target_delay_seconds_ = 0;  // Set at the start of EndInterval.
   int64_t request_count_ = 0;  // These two are of the current interval.
   Duration delay_sum_{};
   double slow_delay_seconds_ = 0;  // A longer average, in which no sample exceeds the target.

@@ -12,6 +12,8 @@ struct AdmissionTuning {
   Duration interval = std::chrono::milliseconds(10);
   // The mean queue delay of a node that limits its clients. A longer one makes larger batches.
   Duration target_delay = std::chrono::milliseconds(4);
+  // While the median commit takes longer than this, the target is lower, down to a third.
+  Duration slow_commit_latency = std::chrono::milliseconds(22);
   // A mean queue delay above this that does not fall for six intervals is an overload. In a
   // surge of requests, half of it and two intervals suffice.
   Duration overload_delay = std::chrono::milliseconds(16);

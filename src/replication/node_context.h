@@ -7,6 +7,7 @@
 #include "agent/control_agent.h"
 #include "common/format_version.h"
 #include "policy/copy_pacer.h"
+#include "policy/moving_median.h"
 #include "policy/tuning.h"
 #include "protocol/channel.h"
 #include "protocol/incarnation_tags.h"
@@ -33,6 +34,7 @@ struct NodeContext {
   // When the last cut of a backup released the commits; Time::max() while one holds them.
   Time cut_release_time = Time::min();
   CopyPacer copy_pacer{tuning.replication};
+  MovingMedian commit_latency;  // From the sealing of a batch until both copies have synced it.
 
   // Monotonic, yet close to Unix time, so that stamps from different nodes are comparable.
   uint64_t GetNodeTimeMs() const {

@@ -480,8 +480,11 @@ void Replicator::CompleteBatches(Link& link) {
     account_.RemoveBytes(batch->retained_bytes - batch->item_bytes);
     link.retained_bytes -= batch->retained_bytes;
     link.item_bytes -= batch->item_bytes;
-    if (batch->needs_sync)
-      commit_durations_.RecordDuration(context_.runtime.GetTime() - batch->seal_time);
+    if (batch->needs_sync) {
+      const Duration latency = context_.runtime.GetTime() - batch->seal_time;
+      commit_durations_.RecordDuration(latency);
+      context_.commit_latency.AddSample(latency);
+    }
     if (batch->needs_sync || IsPlanted(PlantedBug::kStableBeforeSync)) MarkStable(link, *batch);
     link.window->ReleaseBlock(std::move(batch->block));
     batch->waiters.Visit([&](const Waiter& waiter) {
