@@ -18,6 +18,9 @@ constexpr Duration kMaxPromptWait = std::chrono::milliseconds(25);
 constexpr double kStarvationShare = 0.68;
 constexpr double kExemptionShare = 0.8;
 constexpr double kMaxWaitShare = 0.875;
+// In a constant backlog, the first one is also a share of this multiple of the mean latency.
+constexpr int kMaxLatencyFactor = 4;
+constexpr Duration kMinClosedLoopWait = std::chrono::milliseconds(400);
 constexpr int kOldRefusalsPerNewRefusal = 2;
 
 double GetElapsedShare(const Call& call, Time now) {
@@ -44,7 +47,7 @@ void CreditQueue::SetCredit(NodeId node, const Credit& credit) {
   const Time now = runtime_.GetTime();
   const double initial_debt =
       credit.calls_per_second == 0 ? 0 : static_cast<double>(runtime_.GenerateRandom() % 256) / 256;
-  credits_.SetRate(node, credit.calls_per_second, credit.is_overloaded, now, initial_debt);
+  credits_.SetRate(node, credit.calls_per_second, credit.backlog, now, initial_debt);
   if (queues_.contains(node)) ScheduleService(credits_.GetWaitDuration(node, now, Priority::kLate));
 }
 
@@ -100,10 +103,8 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
     return GrantCredit(call, nodes, Priority::kPrompt);
   }
   last_excess_node_ = node;
-  if (credits_.IsOverloaded(node, now)) {
-    refusals_.RecordExcessCall(now, counter().GetCounts(now), handler_.CountUnfinishedCalls(),
-                               oldest == nullptr ? Duration::zero() : now - oldest->start_time());
-  }
+  refusals_.RecordExcessCall(now, counter().GetCounts(now), handler_.CountUnfinishedCalls(),
+                             oldest == nullptr ? Duration::zero() : now - oldest->start_time());
   if (IsRefusing(node)) {
     RefuseOldestCalls(node);
     return RefuseCall(call);
@@ -115,15 +116,29 @@ void CreditQueue::AddLimitedCall(Call& call, NodeId node, std::span<const NodeId
 bool CreditQueue::PrecedesNewCalls(const Call& call, NodeId node) const {
   const Time now = runtime_.GetTime();
   return (credits_.counter().IsClosedLoop() && !IsPrompt(call, now)) ||
-         (GetElapsedShare(call, now) > kStarvationShare && !credits_.IsOverloaded(node, now));
+         (GetWaitShare(call, node) > kStarvationShare &&
+          !credits_.GetBacklogState(node, now).is_overloaded);
+}
+
+double CreditQueue::GetWaitShare(const Call& call, NodeId node) const {
+  const Time now = runtime_.GetTime();
+  const double share = GetElapsedShare(call, now);
+  const std::chrono::milliseconds latency(credits_.GetBacklogState(node, now).constant_latency_ms);
+  if (latency == Duration::zero()) return share;
+  const Duration max_wait = std::max<Duration>(kMaxLatencyFactor * latency, kMinClosedLoopWait);
+  return std::max(share, std::chrono::duration<double>(now - call.start_time()) / max_wait);
 }
 
 void CreditQueue::GrantCredit(Call& call, std::span<const NodeId> nodes, Priority priority) {
   const Time now = runtime_.GetTime();
   if (AdmissionGroup* group = call.GetAdmissionGroup()) group->has_credit = true;
   for (const NodeId node : nodes) {
-    credits_.ChargeCall(node, now, priority, call.start_time() + kMaxPromptWait);
-    if (const auto counts = credits_.TakeReport(node, now)) handler_.SendLoadReport(node, *counts);
+    // The discount drains the queues in which callers that switch clients have gathered.
+    const double token_count = kStarvationShare / std::max(GetWaitShare(call, node), kStarvationShare);
+    credits_.ChargeCall(node, now, token_count, priority, call.start_time() + kMaxPromptWait);
+    if (const auto counts = credits_.TakeReport(node, now, handler_.CountUnfinishedCalls())) {
+      handler_.SendLoadReport(node, *counts);
+    }
   }
   handler_.RunCall(call);
 }

@@ -19,13 +19,20 @@ struct GrowthLimit {
   double period_count = 0;
   double growth_period_count = 0;
   double load_factor = 0;  // The arrivals over the normal count. It is 1 after a loss of capacity.
-  double backlog_period_count = 0;  // The backlog over the completions of one period.
+  double latency_ms = 0;  // The backlog over the rate of completions.
 };
-// Most losses of capacity end within three seconds, and a closed loop may grow for one.
+// Most losses of capacity end within three seconds, and a closed loop may grow for one second, to a
+// latency of 500 ms. The last limit is close to that: callers of an open loop limit their pending
+// calls too, and from then on look like a closed loop.
 constexpr GrowthLimit kGrowthLimits[] = {
-    {18, 3, 0, 0}, {7, 6.5, 0, 7.5}, {7, 6.5, 1.25, 0}, {2, 2, 1.25, 3.75}};
+    {18, 3, 0, 0}, {7, 6.5, 0, 1500}, {7, 6.5, 1.25, 0}, {2, 2, 1.25, 550}};
+constexpr double kMinConstantPeriodCount = 6;
 
 }  // namespace
+
+BacklogState BacklogMonitor::GetState(Time now) const {
+  return now - period_start_time_ < kQuietPeriodCount * kBacklogPeriod ? state_ : BacklogState{};
+}
 
 void BacklogMonitor::AddReport(Time now, const CallCounts& counts) {
   if (const Duration elapsed = now - period_start_time_; elapsed >= kBacklogPeriod) {
@@ -41,6 +48,7 @@ void BacklogMonitor::AddReport(Time now, const CallCounts& counts) {
   period_.arrival_count += counts.arrival_count;
   period_.completion_count += counts.completion_count;
   period_.normal_count += counts.normal_count;
+  period_.call_time_ms += counts.call_time_ms;
 }
 
 void BacklogMonitor::EndPeriod() {
@@ -51,28 +59,40 @@ void BacklogMonitor::EndPeriod() {
   growth_.period_count += period_.period_count;
 
   const double noise = kGrowthNoiseFactor * std::sqrt(period_.arrival_count);
+  UpdateConstantLatency(noise);
   if (growth_period_count_ == 0) new_backlog_count_ = std::max(new_backlog_count_, -noise);
   new_backlog_count_ += period_.arrival_count - period_.completion_count;
   if (new_backlog_count_ > noise) {
     new_backlog_count_ = 0;
     periods_since_growth_ = 0;
     growth_period_count_ += period_.period_count;
-    is_overloaded_ = is_overloaded_ || IsGrowthTooLong();
+    state_.is_overloaded = state_.is_overloaded || IsGrowthTooLong();
     return;
   }
   growth_period_count_ = std::max(growth_period_count_ - kGrowthDecayPerPeriod, 0.0);
-  if (++periods_since_growth_ >= kQuietPeriodCount && is_overloaded_) *this = {};
+  if (++periods_since_growth_ >= kQuietPeriodCount && state_.is_overloaded) *this = {};
+}
+
+double BacklogMonitor::ComputeLatencyMs() const {
+  return period_.call_time_ms / std::max(period_.completion_count, 1.0);
+}
+
+void BacklogMonitor::UpdateConstantLatency(double noise_count) {
+  constant_.arrival_count += period_.arrival_count;
+  constant_.completion_count += period_.completion_count;
+  constant_.period_count += period_.period_count;
+  if (std::abs(constant_.arrival_count - constant_.completion_count) > noise_count) constant_ = {};
+  state_.constant_latency_ms = constant_.period_count < kMinConstantPeriodCount
+                                   ? 0
+                                   : static_cast<uint32_t>(std::min(ComputeLatencyMs(), 1e9));
 }
 
 bool BacklogMonitor::IsGrowthTooLong() const {
-  const double backlog_period_count = (growth_.arrival_count - growth_.completion_count) *
-                                      growth_.period_count /
-                                      std::max(growth_.completion_count, 1.0);
   return std::ranges::any_of(kGrowthLimits, [&](const GrowthLimit& limit) {
     return growth_.period_count >= limit.period_count &&
            growth_period_count_ >= limit.growth_period_count &&
            growth_.arrival_count >= limit.load_factor * growth_.normal_count &&
-           backlog_period_count >= limit.backlog_period_count;
+           ComputeLatencyMs() >= limit.latency_ms;
   });
 }
 

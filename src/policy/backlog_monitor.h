@@ -7,13 +7,20 @@
 
 namespace pairkv {
 
+struct BacklogState {
+  // The backlog keeps growing, and has grown for too long to be a burst or a failover. Calls
+  // without credit may then be refused.
+  bool is_overloaded = false;
+  // The mean latency of the calls if the backlog is constant, as that of a closed loop is, else 0.
+  uint32_t constant_latency_ms = 0;
+};
+
 // A closed loop of callers and a bulk of calls can wait for credit, because their number does not
 // grow. One of a thousand clients needs many seconds to tell a growth of 5% from chance, and cannot
 // see callers that switch clients. So the node adds up the reports of all.
 class BacklogMonitor {
  public:
-  // True while the backlog keeps growing, and has grown for too long to be a burst or a failover.
-  bool is_overloaded() const { return is_overloaded_; }
+  BacklogState GetState(Time now) const;
 
   // `counts` are those since the client's previous report.
   void AddReport(Time now, const CallCounts& counts);
@@ -24,9 +31,13 @@ class BacklogMonitor {
     double completion_count = 0;
     double normal_count = 0;
     double period_count = 0;
+    double call_time_ms = 0;
   };
 
   void EndPeriod();
+  // By Little's law, from the reports of the current period.
+  double ComputeLatencyMs() const;
+  void UpdateConstantLatency(double noise_count);
   bool IsGrowthTooLong() const;
 
   Time period_start_time_ = Time::min() / 2;
@@ -37,7 +48,8 @@ class BacklogMonitor {
   // Rises by 1 in a period with growth, and falls slowly in the others.
   double growth_period_count_ = 0;
   int periods_since_growth_ = 0;
-  bool is_overloaded_ = false;
+  Totals constant_;  // Of the last periods, in which the backlog has stayed near one level.
+  BacklogState state_;
 };
 
 }  // namespace pairkv

@@ -16,9 +16,10 @@ struct CallCounts {
   }
   int64_t GetGrowth() const { return int64_t{arrival_count} - completion_count; }
 
-  uint32_t arrival_count = 0;     // All three may wrap around.
+  uint32_t arrival_count = 0;     // All may wrap around.
   uint32_t completion_count = 0;  // A refused call never completes.
   uint32_t normal_count = 0;  // The completions at the rate that the client had without a limit.
+  uint32_t call_time_ms = 0;  // Only in a report: the unfinished calls times the reported duration.
 };
 
 class CallCounter {

@@ -29,7 +29,7 @@ void CreditTable::ResetCredits(size_t node_count, Time now) {
                                .is_initial = true});
 }
 
-void CreditTable::SetRate(NodeId node, uint32_t rate, bool is_overloaded, Time now,
+void CreditTable::SetRate(NodeId node, uint32_t rate, const BacklogState& backlog, Time now,
                           double initial_debt) {
   if (node >= credits_.size()) credits_.resize(node + 1);
   Credit& credit = credits_[node];
@@ -46,7 +46,7 @@ void CreditTable::SetRate(NodeId node, uint32_t rate, bool is_overloaded, Time n
   }
   AddTokens(credit, now);
   credit.rate = rate;
-  credit.is_overloaded = is_overloaded;
+  credit.backlog = backlog;
   credit.expiry_time = last_expiry_time_ = now + tuning_.lifetime;
 }
 
@@ -71,12 +71,12 @@ Duration CreditTable::GetWaitDuration(NodeId node, Time now, Priority priority) 
   return std::clamp(time, now, credit.expiry_time) - now;
 }
 
-void CreditTable::ChargeCall(NodeId node, Time now, Priority priority, Time late_time) {
+void CreditTable::ChargeCall(NodeId node, Time now, double token_count, Priority priority, Time late_time) {
   if (!HasLimit(node, now)) return;
   Credit& credit = credits_[node];
   AddTokens(credit, now);
   const double max_balance = GetMaxBalance(credit);
-  credit.balance = std::max(credit.balance - 1, -2 * max_balance);
+  credit.balance = std::max(credit.balance - token_count, -2 * max_balance);
   double cost = credit.prompt_time > late_time ? kOvertakenCallCost : 1;
   if (priority == Priority::kPrompt) {
     credit.prompt_time = now;
@@ -85,13 +85,16 @@ void CreditTable::ChargeCall(NodeId node, Time now, Priority priority, Time late
   credit.late_balance = std::max(credit.late_balance - cost, -kMaxLateDebtFactor * max_balance);
 }
 
-std::optional<CallCounts> CreditTable::TakeReport(NodeId node, Time now) {
+std::optional<CallCounts> CreditTable::TakeReport(NodeId node, Time now, size_t unfinished_count) {
   if (!HasLimit(node, now)) return std::nullopt;
   Credit& credit = credits_[node];
   if (credit.is_initial || now - credit.report_time < tuning_.report_interval) return std::nullopt;
-  credit.report_time = now;
   const CallCounts counts = counter_.GetCounts(now);
-  return counts - std::exchange(credit.reported_counts, counts);
+  CallCounts report = counts - std::exchange(credit.reported_counts, counts);
+  const Duration elapsed = now - std::exchange(credit.report_time, now);
+  report.call_time_ms = static_cast<uint32_t>(
+      std::min<int64_t>(ToMilliseconds(elapsed * unfinished_count), UINT32_MAX));
+  return report;
 }
 
 double CreditTable::GetMaxBalance(const Credit& credit) const {

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "policy/backlog_monitor.h"
 #include "policy/call_counter.h"
 #include "policy/client_tuning.h"
 
@@ -29,11 +30,11 @@ class CreditTable {
   bool MayHaveLimit(Time now) const { return now < last_expiry_time_; }
   // Gives each of `node_count` nodes the initial credit, until its SetRate.
   void ResetCredits(size_t node_count, Time now);
-  // A `rate` of 0 ends the limit. A new limit starts with a debt of `initial_debt`, from 0 to 1,
+  // A rate of 0 ends the limit. A new limit starts with a debt of `initial_debt`, from 0 to 1,
   // so that the clients of a node do not all send at the same moments.
-  void SetRate(NodeId node, uint32_t rate, bool is_overloaded, Time now, double initial_debt);
-  bool IsOverloaded(NodeId node, Time now) const {
-    return HasLimit(node, now) && credits_[node].is_overloaded;
+  void SetRate(NodeId node, uint32_t rate, const BacklogState& backlog, Time now, double initial_debt);
+  BacklogState GetBacklogState(NodeId node, Time now) const {
+    return HasLimit(node, now) ? credits_[node].backlog : BacklogState{};
   }
   // Returns true if the limit of `node` is the initial one, or expires soon.
   bool NeedsRenewal(NodeId node, Time now) const {
@@ -45,9 +46,9 @@ class CreditTable {
   // Returns the time until `node` admits a call.
   Duration GetWaitDuration(NodeId node, Time now, Priority priority) const;
   // `late_time` is when the call has become late, or would.
-  void ChargeCall(NodeId node, Time now, Priority priority, Time late_time);
+  void ChargeCall(NodeId node, Time now, double token_count, Priority priority, Time late_time);
   // Returns the counts since the last report to `node`, if the next one is due.
-  std::optional<CallCounts> TakeReport(NodeId node, Time now);
+  std::optional<CallCounts> TakeReport(NodeId node, Time now, size_t unfinished_count);
 
  private:
   struct Credit {
@@ -61,7 +62,7 @@ class CreditTable {
     Time report_time{};
     CallCounts reported_counts;  // As of `report_time`.
     bool is_initial = false;
-    bool is_overloaded = false;
+    BacklogState backlog;
   };
 
   bool HasLimit(NodeId node, Time now) const {

@@ -3,7 +3,7 @@
 #define PAIRKV_PROTOCOL_CREDIT_H_
 
 #include "common/codec.h"
-#include "policy/call_counter.h"
+#include "policy/backlog_monitor.h"
 #include "protocol/message_type.h"
 
 namespace pairkv {
@@ -13,15 +13,15 @@ namespace pairkv {
 struct Credit {
   static constexpr MessageType kType = MessageType::kCredit;
   uint32_t calls_per_second = 0;  // Of new calls with a key on the node. 0 ends the limit.
-  bool is_overloaded = false;     // See BacklogMonitor. Calls without credit may then be refused.
-  PAIRKV_FIELDS(calls_per_second, is_overloaded)
+  BacklogState backlog;
+  PAIRKV_FIELDS(calls_per_second, backlog.is_overloaded, backlog.constant_latency_ms)
 };
 
 // From a client to a node that has sent it a Credit. The counts are those since its last report to
 // that node, or since the limit began.
 struct LoadReport : CallCounts {
   static constexpr MessageType kType = MessageType::kLoadReport;
-  PAIRKV_FIELDS(arrival_count, completion_count, normal_count)
+  PAIRKV_FIELDS(arrival_count, completion_count, normal_count, call_time_ms)
 };
 
 }  // namespace pairkv

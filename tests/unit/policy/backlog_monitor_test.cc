@@ -17,13 +17,16 @@ class BacklogMonitorTest : public testing::Test {
     const auto count_calls = [](double rate) { return static_cast<uint32_t>(rate * 1000); };
     bool has_overload = false;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
+      backlog_count_ += (arrival_rate - completion_rate) * 1000;
       monitor_.AddReport(now_, {count_calls(arrival_rate), count_calls(completion_rate),
-                                count_calls(normal_rate)});
-      has_overload = has_overload || monitor_.is_overloaded();
+                                count_calls(normal_rate), static_cast<uint32_t>(std::max(backlog_count_, 0.0) * 10)});
+      has_overload = has_overload || GetState().is_overloaded;
     }
     return has_overload;
   }
+  BacklogState GetState() const { return monitor_.GetState(now_); }
 
+  double backlog_count_ = 0;
   BacklogMonitor monitor_;
   Time now_{};
 };
@@ -34,6 +37,23 @@ TEST_F(BacklogMonitorTest, FindsAnExcessOfOnePercent) {
 }
 
 TEST_F(BacklogMonitorTest, FindsASurgeWithinHalfASecond) { EXPECT_TRUE(Report(500ms, 3, 1)); }
+
+TEST_F(BacklogMonitorTest, CountsTheBacklogFromBeforeTheFirstReport) {
+  backlog_count_ = 40'000;
+  EXPECT_TRUE(Report(500ms, 1.6, 1));
+}
+
+TEST_F(BacklogMonitorTest, ReportsTheLatencyOnlyOfAConstantBacklog) {
+  backlog_count_ = 20'000;
+  Report(1s, 1, 1);
+  EXPECT_EQ(GetState().constant_latency_ms, 0);
+  Report(500ms, 1, 1);
+  EXPECT_EQ(GetState().constant_latency_ms, 200);
+  for (const double arrival_rate : {0.99, 1.01}) {
+    Report(2s, arrival_rate, 1);
+    EXPECT_EQ(GetState().constant_latency_ms, 0);
+  }
+}
 
 TEST_F(BacklogMonitorTest, BulkIsNoOverload) {
   EXPECT_FALSE(Report(10ms, 200, 1));
@@ -60,9 +80,10 @@ TEST_F(BacklogMonitorTest, LossOfCapacityIsAnOverloadOnlyIfItLasts) {
 TEST_F(BacklogMonitorTest, OverloadEndsWithTheGrowthOrTheReports) {
   EXPECT_TRUE(Report(1s, 3, 1));
   Report(1300ms, 1, 1);
-  EXPECT_FALSE(monitor_.is_overloaded());
+  EXPECT_FALSE(GetState().is_overloaded);
   EXPECT_TRUE(Report(1s, 3, 1));
   now_ += 1s;
+  EXPECT_FALSE(GetState().is_overloaded);
   EXPECT_FALSE(Report(10ms, 3, 1));
 }
 
