@@ -134,7 +134,8 @@ void CreditQueue::GrantCredit(Call& call, std::span<const NodeId> nodes, Priorit
   if (AdmissionGroup* group = call.GetAdmissionGroup()) group->has_credit = true;
   for (const NodeId node : nodes) {
     // The discount drains the queues in which callers that switch clients have gathered.
-    const double token_count = kStarvationShare / std::max(GetWaitShare(call, node), kStarvationShare);
+    const double token_count =
+        kStarvationShare / std::max(GetWaitShare(call, node), kStarvationShare);
     credits_.ChargeCall(node, now, token_count, priority, call.start_time() + kMaxPromptWait);
     if (const auto counts = credits_.TakeReport(node, now, handler_.CountUnfinishedCalls())) {
       handler_.SendLoadReport(node, *counts);

@@ -58,7 +58,8 @@ class CreditQueue {
   using Queue = absl::btree_map<std::pair<Time, uint64_t>, Call*>;  // By start time and sequence.
 
   bool IsRefusing(NodeId node) const {
-    return refusals_.is_refusing() && credits_.GetBacklogState(node, runtime_.GetTime()).is_overloaded;
+    return refusals_.is_refusing() &&
+           credits_.GetBacklogState(node, runtime_.GetTime()).is_overloaded;
   }
   // Returns null if no call waits for `node`.
   const Queue* FindQueue(NodeId node) const;
@@ -66,7 +67,8 @@ class CreditQueue {
   void AddLimitedCall(Call& call, NodeId node, std::span<const NodeId> nodes);
   // Returns true if `call` nears its timeout, or is late in a closed loop.
   bool PrecedesNewCalls(const Call& call, NodeId node) const;
-  // Returns the wait of `call` as a share of its timeout, or of a shorter time in a constant backlog.
+  // Returns the wait of `call` as a share of its timeout, or of a shorter time in a constant
+  // backlog.
   double GetWaitShare(const Call& call, NodeId node) const;
   void GrantCredit(Call& call, std::span<const NodeId> nodes, Priority priority);
   void RefuseCall(Call& call);

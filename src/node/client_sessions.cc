@@ -180,7 +180,8 @@ void ClientSessions::Session::UpdateCredit() {
   const AdmissionController& admission = owner_.admission_;
   if (std::exchange(credit_revision_, admission.revision()) != admission.revision() &&
       channel_->AcceptsCredits()) [[unlikely]] {
-    channel_->Send(Credit{admission.rate(), owner_.backlog_.GetState(owner_.context_.runtime.GetTime())});
+    channel_->Send(
+        Credit{admission.rate(), owner_.backlog_.GetState(owner_.context_.runtime.GetTime())});
   }
 }
 

@@ -11,7 +11,8 @@ namespace {
 constexpr double kCreditLagSeconds = 0.04;
 constexpr double kProportionalGain = 0.16;
 constexpr double kIntegralGainPerSecond = 0.6;
-// The target delay falls by this share of the commit latency above AdmissionTuning::slow_commit_latency.
+// The target delay falls by this share of the commit latency above
+// AdmissionTuning::slow_commit_latency.
 constexpr double kSlowCommitShare = 0.5;
 constexpr double kMinTargetDelayShare = 1.0 / 3;
 constexpr double kMaxError = 1.5;
@@ -78,12 +79,12 @@ void AdmissionController::EndInterval(Time now) {
   if (ComputeError(delay_seconds) <= kMinError) surplus_count_ = std::min(surplus_count_, 0.0);
   surplus_count_ = surplus_count_ * std::exp(-seconds / kSurplusAveragingSeconds) +
                    (total_rate - sustained_rate_) * seconds;
-  UpdateAverage(slow_delay_seconds_,
-                std::min(delay_seconds, target_delay_seconds_),
+  UpdateAverage(slow_delay_seconds_, std::min(delay_seconds, target_delay_seconds_),
                 seconds / kSlowDelayAveragingSeconds);
 
   const double old_base_rate = base_rate_;
-  if (congestion_.cut_time) congestion_.peak_delay_seconds *= std::exp(-kPeakDecayPerSecond * seconds);
+  if (congestion_.cut_time)
+    congestion_.peak_delay_seconds *= std::exp(-kPeakDecayPerSecond * seconds);
   if (DetectOverload(delay_seconds)) CutRate(now);
   if (congestion_.interval_count == 0) {
     UpdateAverage(sustained_rate_, total_rate, seconds / kSustainedRateAveragingSeconds);
@@ -165,8 +166,7 @@ void AdmissionController::AdjustRate(Duration elapsed, double delay_seconds) {
   } else if (!congestion_.cut_time) {
     const double spare_rise =
         kRiseGainPerSecond *
-        (target_delay_seconds_ / std::max(slow_delay_seconds_, kMinDelaySeconds) -
-         1);
+        (target_delay_seconds_ / std::max(slow_delay_seconds_, kMinDelaySeconds) - 1);
     const double rise =
         std::max(-kIntegralGainPerSecond * error, std::min(spare_rise, kMaxRisePerSecond));
     base_rate_ *= std::exp(rise * ConvertToSeconds(std::min(elapsed, kMaxRiseInterval)));

@@ -12,7 +12,8 @@ namespace pairkv {
 
 // The credit is a rate of new calls, because a window of one call for each of a thousand clients is
 // already too much. All clients get the same rate, so one that sends less is not limited. The queue
-// delay does not include the wait for a disk, a lock or another node, so none of these starts a limit.
+// delay does not include the wait for a disk, a lock or another node, so none of these starts a
+// limit.
 class AdmissionController {
  public:
   // The recent requests of one client.
@@ -86,7 +87,7 @@ class AdmissionController {
   uint32_t period_ = 0;  // See ClientLoad.
   Time interval_start_time_{};
   double target_delay_seconds_ = 0;  // Set at the start of EndInterval.
-  int64_t request_count_ = 0;  // These two are of the current interval.
+  int64_t request_count_ = 0;        // These two are of the current interval.
   Duration delay_sum_{};
   double slow_delay_seconds_ = 0;  // A longer average, in which no sample exceeds the target.
   // The recent requests beyond `sustained_rate_`. Those that queued in a stall only cancel its

@@ -19,7 +19,7 @@ struct GrowthLimit {
   double period_count = 0;
   double growth_period_count = 0;
   double load_factor = 0;  // The arrivals over the normal count. It is 1 after a loss of capacity.
-  double latency_ms = 0;  // The backlog over the rate of completions.
+  double latency_ms = 0;   // The backlog over the rate of completions.
 };
 // Most losses of capacity end within three seconds, and a closed loop may grow for one second, to a
 // latency of 500 ms. The last limit is close to that: callers of an open loop limit their pending

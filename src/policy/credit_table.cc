@@ -71,7 +71,8 @@ Duration CreditTable::GetWaitDuration(NodeId node, Time now, Priority priority) 
   return std::clamp(time, now, credit.expiry_time) - now;
 }
 
-void CreditTable::ChargeCall(NodeId node, Time now, double token_count, Priority priority, Time late_time) {
+void CreditTable::ChargeCall(NodeId node, Time now, double token_count, Priority priority,
+                             Time late_time) {
   if (!HasLimit(node, now)) return;
   Credit& credit = credits_[node];
   AddTokens(credit, now);

@@ -32,7 +32,8 @@ class CreditTable {
   void ResetCredits(size_t node_count, Time now);
   // A rate of 0 ends the limit. A new limit starts with a debt of `initial_debt`, from 0 to 1,
   // so that the clients of a node do not all send at the same moments.
-  void SetRate(NodeId node, uint32_t rate, const BacklogState& backlog, Time now, double initial_debt);
+  void SetRate(NodeId node, uint32_t rate, const BacklogState& backlog, Time now,
+               double initial_debt);
   BacklogState GetBacklogState(NodeId node, Time now) const {
     return HasLimit(node, now) ? credits_[node].backlog : BacklogState{};
   }

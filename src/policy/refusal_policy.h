@@ -17,7 +17,8 @@ class RefusalPolicy {
       : tuning_(tuning), max_queue_delay_(max_queue_delay) {}
 
   bool is_refusing() const { return is_refusing_; }
-  // For each call without credit, also before its node reports an overload. `oldest_wait` is of its queue.
+  // For each call without credit, also before its node reports an overload. `oldest_wait` is of its
+  // queue.
   void RecordExcessCall(Time now, const CallCounts& counts, size_t unfinished_count,
                         Duration oldest_wait);
 

@@ -5,7 +5,6 @@
 #include "protocol/keys.h"
 #include "tests/simulation/cluster/convergence.h"
 #include "tests/simulation/scenarios/scenario.h"
-#include "tests/unit/known_issue.h"
 
 namespace pairkv::overload_test {
 namespace {
@@ -76,7 +75,7 @@ class OverloadScenario : public testing::Test {
     double due_count = 0;
     for (Duration elapsed{}; elapsed < duration; elapsed += 1ms) {
       for (due_count += load * kCapacity / 1000; due_count >= 1; --due_count) {
-        StartOperation(DrawClient(), totals_.back());
+        if (running_count_ < max_running_count_) StartOperation(DrawClient(), totals_.back());
       }
       if (on_step) on_step();
       simulation_.RunFor(1ms);
@@ -93,7 +92,7 @@ class OverloadScenario : public testing::Test {
   std::string DrawKey() { return std::to_string(process_.GenerateRandom() % kKeyCount); }
 
   void StartOperation(ClientCore& client, Totals& totals) {
-    if (!simulation_.random().DrawBool(kTradeShare)) return StartRead(client, DrawKey(), totals);
+    if (!simulation_.random().DrawBool(trade_share_)) return StartRead(client, DrawKey(), totals);
     const std::vector<std::string> keys = {DrawKey(), DrawKey(), DrawKey()};
     StartUpdate(
         client, process_, UpdateLoop(keys, "", process_.GetTime(), ClientCoreOptions().timeout),
@@ -121,9 +120,11 @@ class OverloadScenario : public testing::Test {
                        .log = {.min_segment_bytes = 1 << 20, .max_segment_bytes = 1 << 20}}};
   SimProcess process_{cluster_.network(), "load"};
   std::shared_ptr<SharedMap> map_ = CreateSharedMap();
-  std::deque<Totals> totals_;
+  std::deque<Totals> totals_{1};  // The first has the calls before any RunLoad.
   std::vector<std::unique_ptr<ClientCore>> clients_;
-  bool switches_clients_ = false;  // After each operation of a caller.
+  double trade_share_ = kTradeShare;
+  size_t max_running_count_ = SIZE_MAX;  // Of RunLoad.
+  bool switches_clients_ = false;        // After each operation of a caller.
 
  private:
   ClientCore::ResultCallback TrackOperation(ClientCore& client, Totals& totals,
@@ -170,7 +171,7 @@ struct Overload {
 class OpenLoopScenario : public OverloadScenario, public testing::WithParamInterface<Overload> {};
 
 TEST_P(OpenLoopScenario, KeepsGoodputRefusesQuicklyAndRecovers) {
-  ConnectClients(GetParam().client_count);
+  AddClients(GetParam().client_count);
   const Totals& onset = RunLoad(700ms, GetParam().load);
   const Totals& after_onset = RunLoad(300ms, GetParam().load);
   const Totals& early = RunLoad(2s, GetParam().load);
@@ -219,42 +220,82 @@ TEST_P(GoodputScenario, StaysAtTheCapacityJustAboveIt) {
 
 INSTANTIATE_TEST_SUITE_P(Loads, GoodputScenario, testing::Values(1.0, 1.05, 1.15));
 
-// A read needs no sync, and a commit up to two.
-class SlowCommitScenario : public OverloadScenario {
- protected:
-  const Totals& RunOverload(Duration disk_latency) {
-    ConnectClients(1);
-    for (SimProgram* node : cluster_.nodes()) {
-      node->storage->options().min_latency = disk_latency;
-      node->storage->options().max_latency = disk_latency;
-    }
-    RunLoad(3s, 3.6);
-    const Totals& totals = RunLoad(3s, 3.6);
-    Drain();
-    return totals;
-  }
-};
+// The callers drop each operation beyond 620 ms of backlog, and then look like a closed loop.
+TEST_F(OverloadScenario, RefusesAnOpenLoopBeforeItReachesItsOwnLimit) {
+  AddClients(60);
+  max_running_count_ = static_cast<size_t>(0.62 * kCapacity);
+  RunLoad(2s, 1.5);
+  const Totals& totals = RunLoad(3s, 1.5);
+  Drain();
+  EXPECT_GT(totals.GetReadShare(), 0.9);
+  EXPECT_GT(totals.GetTradeShare(), 0.9);
+}
 
-TEST_F(SlowCommitScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
-  const Totals& totals = RunOverload(/*disk_latency=*/12ms);
+// A read needs no sync, and a commit up to two. With syncs of 16 ms, a trade takes about nine times
+// as long as a read.
+class SlowCommitScenario : public OverloadScenario, public testing::WithParamInterface<int> {};
+
+TEST_P(SlowCommitScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
+  AddClients(1);
+  for (SimProgram* node : cluster_.nodes()) {
+    node->storage->options().min_latency = std::chrono::milliseconds(GetParam());
+    node->storage->options().max_latency = std::chrono::milliseconds(GetParam());
+  }
+  RunLoad(3s, 3.6);
+  const Totals& totals = RunLoad(3s, 3.6);
+  Drain();
   EXPECT_GT(totals.GetReadShare(), 0.9);
   EXPECT_GT(totals.GetTradeShare(), 0.9);
   EXPECT_LT(totals.late_count, (totals.read_count + totals.trade_count) / 100);
 }
 
-TEST_F(SlowCommitScenario, KeepsTradesOnTimeOnSlowerDisks) {
-  const Totals& totals = RunOverload(/*disk_latency=*/16ms);
-  EXPECT_GT(totals.GetReadShare(), 0.9);
-  // The only accepted symptom is that a minority of the trades commits slightly late.
-  EXPECT_GT(totals.GetTradeShare(), 0.6);
-  EXPECT_GT(totals.trade_count + totals.late_count, 0.9 * totals.seconds * kCapacity * kTradeShare);
-  EXPECT_LT(totals.max_latency, 250ms);
-  ExpectKnownIssue(totals.late_count >= (totals.read_count + totals.trade_count) / 100,
-                   "with a disk latency of 16 ms, trades commit after more than 100 ms");
+INSTANTIATE_TEST_SUITE_P(DiskLatenciesMs, SlowCommitScenario, testing::Values(12, 16));
+
+class TradesOnlyScenario : public OverloadScenario {
+ protected:
+  // The highest rates of trades per second that the nodes carry without admission control. The
+  // requests of a single client share packets.
+  static constexpr double kOneClientCapacity = 3900;
+  static constexpr double kManyClientsCapacity = 3200;
+
+  TradesOnlyScenario() { trade_share_ = 1; }
+
+  // Returns the trades on time in the 3 s after `onset_duration`, as a share of `capacity`.
+  double RunOverload(double capacity, Duration onset_duration) {
+    RunLoad(onset_duration, 3.2 * capacity / kCapacity);
+    const Totals& totals = RunLoad(3s, 3.2 * capacity / kCapacity);
+    Drain();
+    return totals.trade_count / (totals.seconds * capacity);
+  }
+  void ExpectOverload(double trade_rate) {
+    const Totals& totals = RunLoad(3s, trade_rate / kCapacity);
+    Drain();
+    EXPECT_GT(totals.failed_count + totals.late_count, 0.02 * totals.seconds * trade_rate);
+  }
+};
+
+TEST_F(TradesOnlyScenario, CapacityOfOneClientIsTight) {
+  AddClients(1);
+  ExpectOverload(1.1 * kOneClientCapacity);
+}
+
+TEST_F(TradesOnlyScenario, CapacityOfManyClientsIsTight) {
+  AddClients(60);
+  ExpectOverload(1.1 * kManyClientsCapacity);
+}
+
+TEST_F(TradesOnlyScenario, AdmitsTheCallsOfOneTradeTogether) {
+  AddClients(1);
+  EXPECT_GT(RunOverload(kOneClientCapacity, /*onset_duration=*/2s), 0.9);
+}
+
+TEST_F(TradesOnlyScenario, SmallClientsDoNotRaiseEachOthersLatencyLimit) {
+  AddClients(60);
+  EXPECT_GT(RunOverload(kManyClientsCapacity, /*onset_duration=*/6s), 0.8);
 }
 
 TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
-  ConnectClients(60);
+  AddClients(60);
   RunLoad(5s, 1.2);
   const Totals& early = RunLoad(3s, 1.2);
   const Totals& later = RunLoad(4s, 1.2);
@@ -266,7 +307,7 @@ TEST_F(OverloadScenario, KeepsGoodputInALongMildOverload) {
 }
 
 TEST_F(OverloadScenario, LatencyDoesNotCreepUpInALongOverload) {
-  ConnectClients(20);
+  AddClients(20);
   SetRoundTrip(15ms, 15ms);
   RunLoad(25s, 2);
   const Totals& totals = RunLoad(5s, 2);
@@ -295,7 +336,7 @@ TEST_F(OverloadScenario, KeepsThroughputOnASlowNetwork) {
 }
 
 TEST_F(OverloadScenario, KeepsThroughputWhenEveryCallIsLate) {
-  ConnectClients(1);
+  AddClients(1);
   SetRoundTrip(60ms, 60ms);
   RunLoad(3s, 3);
   const Totals& totals = RunLoad(15s, 3);
@@ -361,7 +402,7 @@ class ClosedLoopScenario : public OverloadScenario,
 
 // The callers queue for 200 ms. If they switch clients, each client sees an open loop.
 TEST_P(ClosedLoopScenario, IsNeverRefused) {
-  ConnectClients(GetParam().client_count);
+  AddClients(GetParam().client_count);
   switches_clients_ = GetParam().switches_clients;
   const Totals& totals = RunLoad(10s, 0, [this, step = 0]() mutable {
     if (step++ < 10) AddCallers(static_cast<size_t>(kCapacity) / 50);
@@ -369,9 +410,8 @@ TEST_P(ClosedLoopScenario, IsNeverRefused) {
   const Totals& later = RunLoad(1s, 0);
   Drain();
   EXPECT_EQ(totals.failed_count + later.failed_count, 0);
-  if (!switches_clients_) {
-    EXPECT_LT(later.max_latency, ClientCoreOptions().timeout / 2);
-  }
+  // Callers that switch gather in a few queues. None may wait there until it nears its timeout.
+  EXPECT_LT(later.max_latency, ClientCoreOptions().timeout * (switches_clients_ ? 0.65 : 0.5));
   EXPECT_GT(totals.GetThroughputShare(), 0.9);
 }
 
@@ -382,7 +422,7 @@ INSTANTIATE_TEST_SUITE_P(Clients, ClosedLoopScenario,
 
 // For a second it looks like an overload of 50%.
 TEST_F(OverloadScenario, ClosedLoopThatGrowsGraduallyIsNeverRefused) {
-  ConnectClients(1);
+  AddClients(1);
   const Totals& ramp =
       RunLoad(1s, 0, [this] { AddCallers(static_cast<size_t>(kCapacity) / 2000); });
   const Totals& later = RunLoad(8s, 0);
@@ -402,9 +442,10 @@ TEST_F(OverloadScenario, ClosedLoopIsNoLongerRefusedAfterAnOverload) {
   EXPECT_EQ(totals.failed_count, 0);
 }
 
+// The callers queue for 150 ms.
 TEST_F(OverloadScenario, ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut) {
-  ConnectClients(1);
-  AddCallers(1500);
+  AddClients(1);
+  AddCallers(2100);
   RunLoad(1s, 0);
   DivideCapacity(40);
   const Totals& slowed = RunLoad(12s, 0);
@@ -418,7 +459,7 @@ TEST_F(OverloadScenario, ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut) {
 }
 
 TEST_F(OverloadScenario, KeepsGoodputAfterALastingLossOfCapacity) {
-  ConnectClients(1);
+  AddClients(1);
   RunLoad(1s, 0.7);
   DivideCapacity(2);
   RunLoad(16s, 0.7);
@@ -429,7 +470,7 @@ TEST_F(OverloadScenario, KeepsGoodputAfterALastingLossOfCapacity) {
 }
 
 TEST_F(OverloadScenario, LossOfCapacityForThreeSecondsCausesNoRefusal) {
-  ConnectClients(1);
+  AddClients(1);
   RunLoad(1s, 0.7);
   DivideCapacity(2);
   const Totals& totals = RunLoad(3s, 0.7);
@@ -457,7 +498,7 @@ class SlowMinorityScenario : public OverloadScenario, public testing::WithParamI
 };
 
 TEST_P(SlowMinorityScenario, StopsRefusingAfterAnOverload) {
-  ConnectClients(GetParam());
+  AddClients(GetParam());
   RunSlowLoad(3s, 3);
   const Totals& overload = RunSlowLoad(2s, 3);
   RunSlowLoad(3s, 0.6);
@@ -468,7 +509,7 @@ TEST_P(SlowMinorityScenario, StopsRefusingAfterAnOverload) {
 }
 
 TEST_P(SlowMinorityScenario, EarlierFastRepliesCauseNoRefusals) {
-  ConnectClients(GetParam());
+  AddClients(GetParam());
   RunLoad(1s, 0.1);
   RunLoad(20s, 0);
   RunSlowLoad(5s, 3);
@@ -501,7 +542,7 @@ TEST_F(OverloadScenario, BulkOfCallsIsNeverRefused) {
 }
 
 TEST_F(OverloadScenario, SlowDisksCauseNoRefusal) {
-  ConnectClients(20);
+  AddClients(20);
   RunLoad(1s, 0.5);
   for (SimProgram* node : cluster_.nodes()) {
     node->storage->options().min_latency = 120ms;
@@ -571,7 +612,7 @@ class FailoverLoadScenario : public OverloadScenario, public testing::WithParamI
 
 // The other nodes have half of the cluster's capacity, so the load is 1.4 times theirs.
 TEST_P(FailoverLoadScenario, FailoverCausesNoRefusal) {
-  ConnectClients(GetParam());
+  AddClients(GetParam());
   RunLoad(1s, 0.7);
   cluster_.nodes()[1]->process->Pause();
   DivideCapacity(2.0 * (kNodeCount - 1) / kNodeCount);

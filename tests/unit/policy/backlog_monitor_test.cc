@@ -18,8 +18,9 @@ class BacklogMonitorTest : public testing::Test {
     bool has_overload = false;
     for (const Time end_time = now_ + duration; now_ < end_time; now_ += 10ms) {
       backlog_count_ += (arrival_rate - completion_rate) * 1000;
-      monitor_.AddReport(now_, {count_calls(arrival_rate), count_calls(completion_rate),
-                                count_calls(normal_rate), static_cast<uint32_t>(std::max(backlog_count_, 0.0) * 10)});
+      monitor_.AddReport(
+          now_, {count_calls(arrival_rate), count_calls(completion_rate), count_calls(normal_rate),
+                 static_cast<uint32_t>(std::max(backlog_count_, 0.0) * 10)});
       has_overload = has_overload || GetState().is_overloaded;
     }
     return has_overload;
