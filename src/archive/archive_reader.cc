@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -127,6 +128,8 @@ absl::StatusOr<std::optional<ArchiveReader::Location>> ArchiveReader::SeekBlock(
     if (header.start > position_) return SkipRange(segment, std::min(header.start, segment_end));
     if (header.end > position_) location = {segment, *block};
     offset = block->GetEndOffset();
+    // A reader that starts at the archive's end polls there.
+    if (header.is_seal()) std::tie(next_segment_, next_offset_) = std::pair(segment, offset);
   }
 }
 

@@ -70,7 +70,7 @@ void StandbyClient::OnReport(BucketId bucket, const absl::StatusOr<std::string>&
 }
 
 void StandbyClient::Replay(const StandbyMarker& expected, uint64_t position,
-                           std::map<BucketId, ByteBuffer> mutations, CommitCallback done) {
+                           BucketMutations mutations, CommitCallback done) {
   StandbyMarker marker = expected;
   marker.position = position;
   Encoder(mutations[kStandbyHome])
@@ -78,8 +78,10 @@ void StandbyClient::Replay(const StandbyMarker& expected, uint64_t position,
   std::vector<OperationView> operations;
   operations.reserve(mutations.size());
   for (const auto& [bucket, bytes] : mutations) {
+    if (bytes.empty()) continue;
     operations.push_back({OpCode::kReplay, 0, kStandbyKey, {}, bytes.view(), bucket});
   }
+  std::ranges::sort(operations, {}, &OperationView::number);
   const std::string encoded_expected = EncodeToString(expected);
   operations[0].field = encoded_expected;
   Commit(operations, std::move(done));

@@ -2,15 +2,17 @@
 #ifndef PAIRKV_STANDBY_STANDBY_CLIENT_H_
 #define PAIRKV_STANDBY_STANDBY_CLIENT_H_
 
-#include <map>
 #include <memory>
 #include <string>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
 #include "client/client_core.h"
 #include "protocol/standby_marker.h"
 
 namespace pairkv {
+
+using BucketMutations = absl::flat_hash_map<BucketId, ByteBuffer>;
 
 struct StandbyState {
   // Fails unless every bucket is a restored standby that has lost nothing.
@@ -35,7 +37,7 @@ class StandbyClient {
   // failure. Replay applies the `mutations` of each bucket and stores `position`, if kStandbyHome
   // still has `expected`.
   void Replay(const StandbyMarker& expected, uint64_t position,
-              std::map<BucketId, ByteBuffer> mutations, CommitCallback done);
+              BucketMutations mutations, CommitCallback done);
   void Promote(CommitCallback done);
 
  private:

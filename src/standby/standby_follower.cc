@@ -13,18 +13,12 @@
 namespace pairkv {
 namespace {
 
-// A read that ends within a block of the archive decodes it again, so one read fills several
-// batches.
-constexpr size_t kReadAheadBatchCount = 8;
+// The next batch is read while the cluster applies the previous one. That blocks the event loop, so
+// it begins once the request has probably left.
+constexpr Duration kFillDelay = std::chrono::milliseconds(20);
 constexpr size_t kMinBatchBytes = 1024;
 // Without new events, only an inspection shows that the standby was promoted.
 constexpr Duration kIdleInspectionInterval = std::chrono::seconds(10);
-
-size_t CountEventBytes(const FeedEvent& event) {
-  size_t byte_count = 0;
-  for (const FeedPart& part : event.parts) byte_count += part.mutations.size();
-  return byte_count;
-}
 
 void AppendReplayedMutations(const FeedPart& part, ByteBuffer& output) {
   std::ignore = VisitPartMutations(part, [&](Mutation mutation) {
@@ -84,14 +78,13 @@ absl::Status StandbyFollower::StartReading(const StandbyState& state) {
     read_position_ = *start;
   }
   reader_.emplace(archive_, marker_.source_cluster, read_position_);
-  events_.clear();
-  buffered_bytes_ = 0;
+  batch_ = {};
   read_status_ = absl::OkStatus();
   return absl::OkStatus();
 }
 
-void StandbyFollower::ReadEvents() {
-  bool is_full = false;
+void StandbyFollower::FillBatch() {
+  if (batch_.byte_count >= batch_bytes_ || !read_status_.ok()) return;
   const auto add_event = [&](const FeedEvent& event) {
     if (!event.IsInCut(cut_)) {
       if (event.kind == FeedEventKind::kGap) {
@@ -105,21 +98,23 @@ void StandbyFollower::ReadEvents() {
           return MakeMalformedEventError(event);
         }
       }
-      buffered_bytes_ += CountEventBytes(event);
-      events_.push_back(event);
+      for (const FeedPart& part : event.parts) {
+        AppendReplayedMutations(part, batch_.mutations[part.bucket]);
+        batch_.byte_count += part.mutations.size();
+      }
+      batch_.transaction_count += event.kind == FeedEventKind::kClientWrite ? 1 : 0;
     }
     read_position_ = event.timestamp;
-    is_full = buffered_bytes_ >= kReadAheadBatchCount * options_.max_batch_bytes;
-    return is_full ? absl::CancelledError("") : absl::OkStatus();
+    return batch_.byte_count >= batch_bytes_ ? absl::CancelledError("") : absl::OkStatus();
   };
   read_status_ = options_.stops_at_end ? reader_->ReadEvents(UINT64_MAX, add_event)
                                        : reader_->PollEvents(UINT64_MAX, add_event);
-  if (is_full) read_status_ = absl::OkStatus();
+  if (absl::IsCancelled(read_status_)) read_status_ = absl::OkStatus();
   if (read_status_.ok()) read_position_ = reader_->position();
 }
 
 void StandbyFollower::SendBatch() {
-  if (events_.empty() && read_status_.ok()) ReadEvents();
+  FillBatch();
   if (read_position_ <= marker_.position) {
     if (!read_status_.ok() || options_.stops_at_end) return done_(read_status_);
     if (runtime_.GetTime() - progress_time_ < kIdleInspectionInterval) {
@@ -128,21 +123,10 @@ void StandbyFollower::SendBatch() {
     progress_time_ = runtime_.GetTime();
     return retry_timer_.Defer();
   }
-  std::map<BucketId, ByteBuffer> mutations;
-  FeedTimestamp position = 0;
-  uint64_t transaction_count = 0;
-  for (size_t byte_count = 0; !events_.empty() && byte_count < batch_bytes_; events_.pop_front()) {
-    const FeedEvent& event = events_.front();
-    for (const FeedPart& part : event.parts) AppendReplayedMutations(part, mutations[part.bucket]);
-    byte_count += CountEventBytes(event);
-    buffered_bytes_ -= CountEventBytes(event);
-    transaction_count += event.kind == FeedEventKind::kClientWrite ? 1 : 0;
-    position = event.timestamp;
-  }
-  if (events_.empty()) position = read_position_;
-  std::erase_if(mutations, [](const auto& entry) { return entry.second.empty(); });
-  client_.Replay(marker_, position, std::move(mutations),
-                 [this, position, transaction_count](const auto& result) {
+  Batch batch = std::exchange(batch_, {});
+  fill_timer_.Start(kFillDelay);
+  client_.Replay(marker_, read_position_, std::move(batch.mutations),
+                 [this, position = read_position_, transaction_count = batch.transaction_count](const auto& result) {
                    if (!result.ok()) {
                      batch_bytes_ = std::max(batch_bytes_ / 2, kMinBatchBytes);
                      return RetryLater(result.status());

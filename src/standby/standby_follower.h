@@ -2,7 +2,6 @@
 #ifndef PAIRKV_STANDBY_STANDBY_FOLLOWER_H_
 #define PAIRKV_STANDBY_STANDBY_FOLLOWER_H_
 
-#include <deque>
 #include <optional>
 #include <vector>
 
@@ -31,9 +30,15 @@ class StandbyFollower {
   const absl::Status& last_error() const { return last_error_; }
 
  private:
+  struct Batch {
+    BucketMutations mutations;
+    size_t byte_count = 0;
+    uint64_t transaction_count = 0;
+  };
+
   void Synchronize();
   absl::Status StartReading(const StandbyState& state);
-  void ReadEvents();
+  void FillBatch();
   void SendBatch();
   void RetryLater(absl::Status error);
 
@@ -44,15 +49,15 @@ class StandbyFollower {
   StandbyMarker marker_;  // Of kStandbyHome.
   std::vector<uint64_t> cut_;
   std::optional<ArchiveReader> reader_;
-  std::deque<FeedEvent> events_;  // All that the standby lacks, up to `read_position_`.
+  Batch batch_;  // All that follows the last sent batch, up to `read_position_`.
   FeedTimestamp read_position_ = 0;
-  absl::Status read_status_;  // Why no event can follow `events_`.
-  size_t buffered_bytes_ = 0;
+  absl::Status read_status_;  // Why no event can follow `batch_`.
   size_t batch_bytes_ = options_.max_batch_bytes;  // A failure halves it.
   uint64_t transaction_count_ = 0;
   absl::Status last_error_;
   Time progress_time_ = runtime_.GetTime();
   Timer send_timer_{runtime_, [this] { SendBatch(); }};
+  Timer fill_timer_{runtime_, [this] { FillBatch(); }};
   Timer retry_timer_{runtime_, [this] { Synchronize(); }};
   const Duration timeout_;
   StandbyClient client_;

@@ -392,6 +392,17 @@ TEST(ArchiveFilesTest, PollsReadNoOldHeadersAndStillReportDamage) {
   EXPECT_TRUE(absl::IsDataLoss(status)) << status;
 }
 
+TEST(ArchiveFilesTest, ReaderThatStartsAtTheEndGetsTheNextBlockInItsNextPoll) {
+  FaultyStorage storage;
+  ArchiveWriter writer = FillArchive(storage, 2, 1000);
+  ArchiveReader reader(storage, kArchivedCluster, writer.position().watermark);
+  const auto ignore_event = [](const FeedEvent&) { return absl::OkStatus(); };
+  ASSERT_TRUE(reader.PollEvents(UINT64_MAX, ignore_event).ok());
+  ASSERT_TRUE(writer.AppendBlock(MakeNextBlock(writer.position(), 1, "")).ok());
+  ASSERT_TRUE(reader.PollEvents(UINT64_MAX, ignore_event).ok());
+  EXPECT_EQ(reader.position(), writer.position().watermark);
+}
+
 TEST(ArchiveFilesTest, OtherClusterIsRefused) {
   FaultyStorage storage;
   FillArchive(storage, 1, 3);
