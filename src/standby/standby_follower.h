@@ -12,7 +12,7 @@ namespace pairkv {
 
 struct FollowOptions {
   bool stops_at_end = false;  // Of the archive. An unavailable cluster is then a failure too.
-  size_t max_batch_bytes = size_t{16} << 20U;
+  size_t max_batch_bytes = size_t{4} << 20U;
   Duration poll_interval = std::chrono::milliseconds(50);
 };
 
