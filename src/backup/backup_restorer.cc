@@ -195,7 +195,9 @@ void BackupRestorer::OnReply(BucketRequest request, const absl::StatusOr<std::st
   RestoreReply reply;
   const bool is_decoded = body.ok() && Decode(*body, reply);
   const Duration idle_duration = runtime_.GetTime() - last_success_time_;
-  if ((absl::IsUnavailable(body.status()) && idle_duration < options_.timeout) ||
+  const bool is_temporary =
+      absl::IsUnavailable(body.status()) || reply.code == RestoreCode::kFeedBacklog;
+  if ((is_temporary && idle_duration < options_.timeout) ||
       (reply.code == RestoreCode::kMemoryLimit && idle_duration < kMemoryLimitTimeout)) {
     queued_requests_.push_front(std::move(request));
     return retry_timer_.Start(kRetryDelay);
@@ -235,6 +237,11 @@ absl::Status BackupRestorer::CheckReply(BucketId bucket, const RestoreReply& rep
           fmt::format("a node of bucket {} has reached its memory limit; raise the limits and "
                       "resume with --backup {}, or restore into a new cluster with more nodes",
                       bucket, reader_.manifest().number));
+    case RestoreCode::kFeedBacklog:
+      return absl::UnavailableError(fmt::format(
+          "more writes to bucket {} would cause a gap in the feed; start the archiver or "
+          "run `pairkv feed off`, and resume with --backup {}",
+          bucket, reader_.manifest().number));
     default:
       return absl::FailedPreconditionError(
           fmt::format("a client or another restore has written to bucket {} during the restore, or "

@@ -79,6 +79,15 @@ FeedUsage MeasureFeedUsage(const BucketTable& buckets, const MemoryPool& pool) {
   return usage;
 }
 
+// The total includes the node's backups, so its primaries use at most half of the retention.
+bool HasFeedBacklog(const NodeContext& context, const Bucket& bucket) {
+  if (!bucket.state.IsFeedOn()) return false;
+  const FeedSettings& settings = bucket.state.change_log()->header.settings;
+  return bucket.state.GetChangeBytes() > kMaxBucketChangeBytes / 2 ||
+         context.buckets.change_bytes() >
+             ComputeFeedLimitBytes(settings, context.runtime.memory_pool()) / 2;
+}
+
 void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
                    std::map<std::string, uint64_t>& gauges) {
   const FeedUsage usage = MeasureFeedUsage(buckets, runtime.memory_pool());

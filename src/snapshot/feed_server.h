@@ -25,6 +25,8 @@ struct FeedUsage {
   size_t limit_bytes = 0;  // The retention, unless the node has too little free memory for it.
 };
 FeedUsage MeasureFeedUsage(const BucketTable& buckets, const MemoryPool& pool);
+// Returns true if bulk writes to `bucket` should wait for the feed's reader.
+bool HasFeedBacklog(const NodeContext& context, const Bucket& bucket);
 void AddFeedGauges(const BucketTable& buckets, Runtime& runtime,
                    std::map<std::string, uint64_t>& gauges);
 

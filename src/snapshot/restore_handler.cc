@@ -7,6 +7,7 @@
 #include "protocol/keys.h"
 #include "protocol/standby_marker.h"
 #include "snapshot/encoded_record.h"
+#include "snapshot/feed_server.h"
 #include "store/token_horizon.h"
 #include "store/token_time.h"
 
@@ -87,6 +88,7 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
                                  std::span<const EncodedRecord> records,
                                  RetentionStarter start_retention, ByteBuffer& mutations) {
   const bool is_full = IsFull(bucket.state, request.allows_overfull_bucket);
+  const bool has_feed_backlog = HasFeedBacklog(context, bucket);
   const GrowthErrors errors = context.memory.GetGrowthErrors(bucket, /*is_restore=*/true);
   const uint64_t now_ms = context.GetUnixTimeMs();
   const bool is_standby = !request.standby_marker.empty();
@@ -106,6 +108,7 @@ RestoreCode AppendMissingRecords(const NodeContext& context, const Bucket& bucke
     if (!AppendMissingPart(bucket.state.table(), record, mutations)) return RestoreCode::kOtherData;
     if (mutations.size() == previous_bytes) continue;
     if (is_full) return RestoreCode::kBucketFull;
+    if (has_feed_backlog) return RestoreCode::kFeedBacklog;
     if ((IsTokenKey(record.key) ? errors.tokens : errors.data) != ErrorCode::kNone) {
       return RestoreCode::kMemoryLimit;
     }

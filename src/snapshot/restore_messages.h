@@ -64,6 +64,7 @@ enum class RestoreCode : uint8_t {
   kKeyLocked,      // A client is writing one of the keys.
   kMemoryLimit,    // A member of the bucket has reached its growth limit.
   kUnchanged,      // As kOk, to a request that only reads: the last entry completed the restore.
+  kFeedBacklog,    // More records could overflow the feed's retention before they are archived.
 };
 
 struct RestoreReply {

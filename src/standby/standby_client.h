@@ -36,8 +36,8 @@ class StandbyClient {
   // These two need an earlier Inspect. Each is one transaction, whose outcome is unknown after a
   // failure. Replay applies the `mutations` of each bucket and stores `position`, if kStandbyHome
   // still has `expected`.
-  void Replay(const StandbyMarker& expected, uint64_t position,
-              BucketMutations mutations, CommitCallback done);
+  void Replay(const StandbyMarker& expected, uint64_t position, BucketMutations mutations,
+              CommitCallback done);
   void Promote(CommitCallback done);
 
  private:

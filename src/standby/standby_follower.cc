@@ -126,7 +126,8 @@ void StandbyFollower::SendBatch() {
   Batch batch = std::exchange(batch_, {});
   fill_timer_.Start(kFillDelay);
   client_.Replay(marker_, read_position_, std::move(batch.mutations),
-                 [this, position = read_position_, transaction_count = batch.transaction_count](const auto& result) {
+                 [this, position = read_position_,
+                  transaction_count = batch.transaction_count](const auto& result) {
                    if (!result.ok()) {
                      batch_bytes_ = std::max(batch_bytes_ / 2, kMinBatchBytes);
                      return RetryLater(result.status());

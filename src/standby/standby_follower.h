@@ -51,7 +51,7 @@ class StandbyFollower {
   std::optional<ArchiveReader> reader_;
   Batch batch_;  // All that follows the last sent batch, up to `read_position_`.
   FeedTimestamp read_position_ = 0;
-  absl::Status read_status_;  // Why no event can follow `batch_`.
+  absl::Status read_status_;                       // Why no event can follow `batch_`.
   size_t batch_bytes_ = options_.max_batch_bytes;  // A failure halves it.
   uint64_t transaction_count_ = 0;
   absl::Status last_error_;

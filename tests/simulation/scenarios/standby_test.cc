@@ -286,6 +286,39 @@ TEST(StandbyScenario, RefusesAnOrdinaryClusterAndAnotherBucketCount) {
   EXPECT_TRUE(ordinary.Execute({MakeSet("key", "value")}).is_committed());
 }
 
+TEST(RestoreWithFeedScenario, WaitsForTheReaderInsteadOfCausingAGap) {
+  constexpr uint64_t kRetentionBytes = 100'000;
+  Site source(/*seed=*/1);
+  for (size_t index = 0; index < 200; ++index) {
+    ASSERT_TRUE(
+        source.Execute({MakeSet(FormatAccount(index), std::string(10'000, 'x'))}).is_committed());
+  }
+  MemoryBackupStorage backups;
+  BackupRun(source.cluster, backups).WaitForValues();
+
+  Site target(/*seed=*/2);
+  ASSERT_EQ(SwitchFeed(target.cluster, kRetentionBytes), absl::OkStatus());
+  FeedConsumer consumer(target.cluster);
+  consumer.Restart();
+  target.cluster.RunFor(1s);
+  const size_t initial_gap_count = consumer.CountGaps();
+  // The consumer acknowledges nothing so far.
+  EXPECT_THAT(target.Restore(backups, /*is_standby=*/false).ToString(),
+              HasSubstr("start the archiver"));
+  Timer save_timer(consumer.process(), [&] {
+    consumer.SavePosition();
+    save_timer.Start(100ms);
+  });
+  save_timer.Defer();
+  ASSERT_EQ(target.Restore(backups, /*is_standby=*/false), absl::OkStatus());
+  target.cluster.RunFor(1s);
+  EXPECT_EQ(consumer.CountGaps(), initial_gap_count);
+  for (const SimProgram* node : target.cluster.nodes()) {
+    EXPECT_EQ(node->process->counters().Get("feed_overflows"), 0);
+  }
+  EXPECT_EQ(target.ReadValues().size(), 200);
+}
+
 TEST(StandbyScenario, ReportsABucketThatWasRecoveredByForce) {
   History history;
   Site standby(/*seed=*/1);
