@@ -27,7 +27,7 @@ DatagramPath::DatagramPath(Runtime& runtime, DatagramSocketSet& sockets, Datagra
                stream_.HandleDeadline(runtime_.GetTime());
                ScheduleWork();
              }),
-      stream_(*this) {}
+      stream_(*this, /*is_between_nodes=*/priority_ == DatagramSocket::Priority::kHigh) {}
 
 void DatagramPath::SetReceiveEnabled(bool enabled) {
   if (std::exchange(is_receive_enabled_, enabled) == enabled || enabled) return;

@@ -40,7 +40,7 @@ size_t HybridStream::Flush(std::string_view bytes, bool is_urgent, Time now,
   } else {
     // A busy stream reaches the limit before its timeout, and this record then repairs any loss.
     if (!is_record_due_ && bytes.size() < unacknowledged_.size() &&
-        !IsWithinUnacknowledgedLimit(bytes.size()) &&
+        !IsWithinUnacknowledgedLimit(bytes.size(), now) &&
         ++consecutive_loss_count_ > kMaxConsecutiveLossCount) {
       FallBackToTcp(now);
     }
@@ -200,11 +200,14 @@ bool HybridStream::CanSendDatagrams(size_t byte_count, Time now) const {
          now < last_record_time_ + kTcpRefreshInterval &&
          (byte_count <= kMaxDatagramsPerFlush * max_payload_bytes_ || IsLossy(now) ||
           (delegate_.HasSegmentationOffload() && CanResend())) &&
-         IsWithinUnacknowledgedLimit(byte_count);
+         IsWithinUnacknowledgedLimit(byte_count, now);
 }
 
-bool HybridStream::IsWithinUnacknowledgedLimit(size_t byte_count) const {
-  return unacknowledged_.size() + byte_count <= kMaxUnacknowledgedBytes;
+bool HybridStream::IsWithinUnacknowledgedLimit(size_t byte_count, Time now) const {
+  const size_t total_bytes = unacknowledged_.size() + byte_count;
+  return total_bytes <= kMaxUnacknowledgedBytes ||
+         (total_bytes <= kMaxPeerUnacknowledgedBytes && is_between_nodes_ &&
+          delegate_.HasSegmentationOffload() && CanResend() && !IsLossy(now));
 }
 
 void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {

@@ -37,6 +37,9 @@ class HybridStream {
   static constexpr std::chrono::seconds kTcpRefreshInterval{30};
   // About the initial congestion window of TCP.
   static constexpr size_t kMaxUnacknowledgedBytes = size_t{16} << 10U;
+  // The limit between nodes, with segmentation offload and without congestion or recent loss. A
+  // busy link exceeds the first, and a record costs twice as much CPU time as datagrams.
+  static constexpr size_t kMaxPeerUnacknowledgedBytes = size_t{64} << 10U;
   // Without segmentation offload, a record is cheaper than more datagrams.
   static constexpr size_t kMaxDatagramsPerFlush = 2;
 
@@ -62,7 +65,9 @@ class HybridStream {
     virtual int64_t GetSharingStreamCount() const = 0;
   };
 
-  explicit HybridStream(Delegate& delegate) : delegate_(delegate) {}
+  // `is_between_nodes` selects kMaxPeerUnacknowledgedBytes.
+  explicit HybridStream(Delegate& delegate, bool is_between_nodes = false)
+      : delegate_(delegate), is_between_nodes_(is_between_nodes) {}
 
   // Sends a prefix of `bytes` and any due control segment, as datagrams or by appending one record
   // to `tcp_output`. Returns the size of the prefix, which is 0 while the pacer holds the output.
@@ -114,7 +119,7 @@ class HybridStream {
   void ReportTiming(const SegmentHeader& header, Time now);
   Duration GetPathSpacing() const;
   bool CanSendDatagrams(size_t byte_count, Time now) const;
-  bool IsWithinUnacknowledgedLimit(size_t byte_count) const;
+  bool IsWithinUnacknowledgedLimit(size_t byte_count, Time now) const;
   void SendDatagrams(std::string_view bytes, bool is_urgent, Time now);
   void ResendDatagrams(Time now);
   // Sends `bytes`, which end at `sent_offset_`. Only the last datagram has `last_flags` and the new
@@ -170,6 +175,7 @@ class HybridStream {
   bool remote_accepts_resends_ = false;
   Time next_gap_request_time_ = Time::min();  // Earlier gaps are those that a request has covered.
 
+  const bool is_between_nodes_;
   bool is_path_validated_ = false;
   bool is_paced_ = false;
   int64_t consecutive_loss_count_ = 0;  // Since the remote end last got a datagram.
