@@ -10,6 +10,7 @@ namespace {
 constexpr size_t kMaxSpareBytes = size_t{2} << 20U;
 constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
 constexpr size_t kMaxSmallFlushBytes = size_t{32} << 10U;
+constexpr size_t kFlushGroupSize = 16;  // Connections whose cache misses overlap.
 constexpr size_t kLargeFlushBudgetBytes = 4 * kMaxFlushBytes;
 // A connection in the backlog stops reading above this.
 constexpr size_t kMaxBacklogInputBytes = size_t{256} << 10U;
@@ -31,6 +32,7 @@ void FlushQueue::FlushConnections(absl::FunctionRef<void()> after_high_priority)
   size_t postponed_count = 0;
   size_t large_flush_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
+    if (index % kFlushGroupSize == 0) PrefetchGroup(index, std::min(index + kFlushGroupSize, count));
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
     if (const size_t byte_count = connection->output_.size(); byte_count > kMaxSmallFlushBytes) {
@@ -44,6 +46,14 @@ void FlushQueue::FlushConnections(absl::FunctionRef<void()> after_high_priority)
   }
   connections_.erase(connections_.begin() + static_cast<ptrdiff_t>(postponed_count),
                      connections_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+void FlushQueue::PrefetchGroup(size_t start_index, size_t end_index) const {
+  for (size_t index = start_index; index < end_index; ++index) {
+    if (const BufferedConnection* connection = connections_[index]) {
+      connection->PrefetchFlushSpace(connection->output_.size());
+    }
+  }
 }
 
 void FlushQueue::FlushConnection(BufferedConnection& connection) {

@@ -36,6 +36,7 @@ class FlushQueue {
  private:
   friend class BufferedConnection;
 
+  void PrefetchGroup(size_t start_index, size_t end_index) const;
   static void FlushConnection(BufferedConnection& connection);
 
   std::vector<BufferedConnection*> connections_;  // Null for a destroyed connection.
@@ -73,8 +74,10 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   virtual void SetInputBlocked(bool blocked) = 0;
   // For a layer over another connection: calls ConsumeOutput(0) once that one has drained.
   virtual void AwaitTransportDrain() {}
-  // Starts to load what Flush reads outside of this object.
+  // These two start to load what a Flush of `byte_count` bytes touches outside of this object. The
+  // second reads what the first has loaded.
   virtual void PrefetchForFlush() const {}
+  virtual void PrefetchFlushSpace(size_t /*byte_count*/) const {}
   // Whether Flush must be called although output() is empty.
   virtual bool HasTransportOutput() const { return false; }
 

@@ -77,7 +77,6 @@ absl::StatusOr<std::string_view> DatagramPath::ReceiveRecords(std::string_view i
 
 void DatagramPath::PrefetchState() const {
   for (const auto& [address, byte_count] : prefetch_ranges_) PrefetchBytes(address, byte_count);
-  stream_.PrefetchBuffer();
 }
 
 InputPreviewer* DatagramPath::PreviewDatagram(const SocketAddress& source,

@@ -57,6 +57,7 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
   bool is_flush_due() const { return stream_.is_flush_due(); }
+  void PrefetchSpace(size_t byte_count) const { stream_.PrefetchSpace(byte_count); }
   void ExpireHold() { stream_.ExpireHold(); }
   size_t GetUnacknowledgedBytes() const { return stream_.GetUnacknowledgedBytes(); }
   // Returns the new bytes in the records of `input`, as a view of `input` or of `storage`.

@@ -48,6 +48,9 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
 
   bool HasTransportOutput() const final;
   void PrefetchForFlush() const final { PrefetchObject(path_.get()); }
+  void PrefetchFlushSpace(size_t byte_count) const final {
+    if (path_ != nullptr) path_->PrefetchSpace(byte_count);
+  }
   void Flush() override;
 
  private:

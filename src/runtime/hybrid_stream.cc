@@ -211,7 +211,7 @@ bool HybridStream::IsWithinUnacknowledgedLimit(size_t byte_count, Time now) cons
 }
 
 void HybridStream::SendDatagrams(std::string_view bytes, bool is_urgent, Time now) {
-  unacknowledged_.append(bytes);
+  unacknowledged_.Append(bytes);
   sent_offset_ += bytes.size();
   // A datagram that first carries a requested acknowledgement needs none itself: if it is lost, the
   // remote timer expires, or a later datagram shows the gap.
@@ -235,7 +235,7 @@ void HybridStream::ResendDatagrams(Time now) {
   // The remote timer may not cover these bytes, and a late request may be pending for them.
   const bool requests_ack = !unacknowledged_.empty();
   if (requests_ack) last_flags |= SegmentHeader::kAckRequest;
-  TransmitBytes(unacknowledged_, SegmentHeader::kResent, last_flags, now);
+  TransmitBytes(unacknowledged_.view(), SegmentHeader::kResent, last_flags, now);
   if (requests_ack) AwaitAck(now);
 }
 
@@ -304,7 +304,7 @@ void HybridStream::AppendRecord(std::string_view bytes, Time now, ByteBuffer& tc
   is_record_due_ = is_resend_due_ = is_resend_request_due_ = false;
   tcp_output.Reserve(sizeof(header) + header.payload_bytes);
   tcp_output.AppendObject(header);
-  tcp_output.Append(unacknowledged_);
+  tcp_output.Append(unacknowledged_.view());
   tcp_output.Append(bytes);
   DiscardUnacknowledged(unacknowledged_.size());
 }
@@ -374,10 +374,8 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
 }
 
 void HybridStream::DiscardUnacknowledged(size_t byte_count) {
-  unacknowledged_.erase(0, byte_count);
-  if (unacknowledged_.empty() && unacknowledged_.capacity() > kMaxIdleCapacityBytes) {
-    unacknowledged_.shrink_to_fit();
-  }
+  unacknowledged_.Consume(byte_count);
+  if (unacknowledged_.empty()) unacknowledged_.Reset(kMaxIdleCapacityBytes);
 }
 
 }  // namespace pairkv

@@ -7,11 +7,9 @@
 #include <algorithm>
 #include <array>
 #include <optional>
-#include <string>
 #include <string_view>
 
 #include "common/byte_buffer.h"
-#include "common/prefetch.h"
 #include "runtime/packet_pacer.h"
 #include "runtime/resend_timer.h"
 #include "runtime/segment_header.h"
@@ -104,7 +102,8 @@ class HybridStream {
   void FallBackToTcp(Time now);
 
   size_t GetUnacknowledgedBytes() const { return unacknowledged_.size(); }
-  void PrefetchBuffer() const { PrefetchBytes(unacknowledged_.data(), 2 * kCacheLineBytes); }
+  // Starts to load the memory in which Flush keeps `byte_count` bytes.
+  void PrefetchSpace(size_t byte_count) const { unacknowledged_.PrefetchSpace(byte_count); }
 
  private:
   struct TimedSend {
@@ -153,7 +152,7 @@ class HybridStream {
   uint64_t acked_offset_ = 0;
   uint64_t record_end_offset_ = 0;   // Of the last record.
   uint64_t awaited_ack_offset_ = 0;  // Valid while ack_receive_deadline_ is set.
-  std::string unacknowledged_;       // The last bytes before sent_offset_ that no record carried.
+  ByteBuffer unacknowledged_;       // The last bytes before sent_offset_ that no record carried.
   Time ack_receive_deadline_ = Time::max();
   Duration ack_timeout_ = kAckTimeout;    // For the last request.
   std::array<TimedSend, 2> timed_sends_;  // An older unacknowledged one, and the last.
