@@ -1,13 +1,20 @@
 #include "runtime/timer_queue.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pairkv {
 
 TimerQueue::Id TimerQueue::Schedule(Time deadline, Callback callback) {
   const Id id = AllocateSlot(std::move(callback));
-  heap_.emplace_back();
-  InsertIntoHeap(heap_.size() - 1, {deadline, next_sequence_++, static_cast<uint32_t>(id)});
+  const HeapEntry entry{deadline, next_sequence_++, static_cast<uint32_t>(id)};
+  if (deadline < last_cutoff_ + kMinUnsortedDelay) {
+    PushToHeap(entry);
+  } else {
+    slots_[entry.slot_index].entry_index = static_cast<uint32_t>(unsorted_.size());
+    unsorted_.push_back(entry);
+    unsorted_deadline_ = std::min(unsorted_deadline_, deadline);
+  }
   return id;
 }
 
@@ -28,11 +35,17 @@ void TimerQueue::CancelAll() {
 }
 
 std::optional<Time> TimerQueue::GetNextDeadline() const {
-  if (heap_.empty()) return std::nullopt;
-  return heap_.front().deadline;
+  if (!heap_.empty()) return std::min(heap_.front().deadline, unsorted_deadline_);
+  return unsorted_.empty() ? std::nullopt : std::optional(unsorted_deadline_);
 }
 
 void TimerQueue::RunExpired(Time cutoff, uint64_t sequence_limit) {
+  last_cutoff_ = cutoff;
+  if (unsorted_deadline_ <= cutoff) {
+    for (const HeapEntry& entry : unsorted_) PushToHeap(entry);
+    unsorted_.clear();
+    unsorted_deadline_ = Time::max();
+  }
   while (!heap_.empty() && heap_.front().deadline <= cutoff &&
          heap_.front().sequence < sequence_limit) {
     ReleaseSlot(heap_.front().slot_index)();
@@ -66,14 +79,28 @@ bool TimerQueue::IsPending(Id id) const {
 Callback TimerQueue::ReleaseSlot(uint32_t slot_index) {
   Slot& slot = slots_[slot_index];
   if (++slot.generation == 0) slot.generation = 1;
-  const uint32_t heap_index = std::exchange(slot.heap_index, kNotInHeap);
-  if (heap_index != kNotInHeap) {
-    const HeapEntry last = heap_.back();
-    heap_.pop_back();
-    if (heap_index < heap_.size()) InsertIntoHeap(heap_index, last);
-  }
+  if (slot.entry_index != kNoIndex) RemoveEntry(slot_index, slot.entry_index);
+  slot.entry_index = kNoIndex;
   free_slots_.push_back(slot_index);
   return std::exchange(slot.callback, nullptr);
+}
+
+void TimerQueue::PushToHeap(const HeapEntry& entry) {
+  heap_.emplace_back();
+  InsertIntoHeap(heap_.size() - 1, entry);
+}
+
+void TimerQueue::RemoveEntry(uint32_t slot_index, uint32_t entry_index) {
+  if (entry_index < unsorted_.size() && unsorted_[entry_index].slot_index == slot_index) {
+    unsorted_[entry_index] = unsorted_.back();
+    slots_[unsorted_.back().slot_index].entry_index = entry_index;
+    unsorted_.pop_back();
+    if (unsorted_.empty()) unsorted_deadline_ = Time::max();
+    return;
+  }
+  const HeapEntry last = heap_.back();
+  heap_.pop_back();
+  if (entry_index < heap_.size()) InsertIntoHeap(entry_index, last);
 }
 
 void TimerQueue::InsertIntoHeap(size_t heap_index, HeapEntry entry) {
@@ -92,7 +119,7 @@ void TimerQueue::InsertIntoHeap(size_t heap_index, HeapEntry entry) {
 
 void TimerQueue::SetHeapEntry(size_t heap_index, const HeapEntry& entry) {
   heap_[heap_index] = entry;
-  slots_[entry.slot_index].heap_index = static_cast<uint32_t>(heap_index);
+  slots_[entry.slot_index].entry_index = static_cast<uint32_t>(heap_index);
 }
 
 }  // namespace pairkv

@@ -21,6 +21,7 @@ class TimerQueue {
 
   bool has_deferred() const { return !deferred_.empty(); }
   uint64_t next_sequence() const { return next_sequence_; }
+  // May be the deadline of a timer that was cancelled, but is never later than a pending one.
   std::optional<Time> GetNextDeadline() const;
 
   // Runs the timers with a deadline up to `cutoff` that were scheduled before next_sequence()
@@ -30,12 +31,15 @@ class TimerQueue {
   void RunDeferred();
 
  private:
-  static constexpr uint32_t kNotInHeap = UINT32_MAX;
+  static constexpr uint32_t kNoIndex = UINT32_MAX;
+  // Most timers with at least this delay are timeouts that are cancelled long before, so they enter
+  // the heap only when the first of them is due.
+  static constexpr Duration kMinUnsortedDelay = std::chrono::milliseconds(30);
 
   struct Slot {
     Callback callback;
     uint32_t generation = 1;
-    uint32_t heap_index = kNotInHeap;
+    uint32_t entry_index = kNoIndex;  // In `unsorted_` or `heap_`. A deferred callback has none.
   };
   struct HeapEntry {
     Time deadline;
@@ -50,6 +54,8 @@ class TimerQueue {
   Id AllocateSlot(Callback callback);
   bool IsPending(Id id) const;
   Callback ReleaseSlot(uint32_t slot_index);
+  void PushToHeap(const HeapEntry& entry);
+  void RemoveEntry(uint32_t slot_index, uint32_t entry_index);
   // Stores `entry` at the vacant `heap_index`, or above or below it as the order requires.
   void InsertIntoHeap(size_t heap_index, HeapEntry entry);
   void SetHeapEntry(size_t heap_index, const HeapEntry& entry);
@@ -57,6 +63,9 @@ class TimerQueue {
   std::vector<Slot> slots_;
   std::vector<uint32_t> free_slots_;
   std::vector<HeapEntry> heap_;
+  std::vector<HeapEntry> unsorted_;
+  Time unsorted_deadline_ = Time::max();  // At most each in `unsorted_`; the maximum if it is empty.
+  Time last_cutoff_{};
   std::vector<Id> deferred_;
   uint64_t next_sequence_ = 0;
 };
