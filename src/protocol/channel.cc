@@ -378,7 +378,9 @@ void Channel::SendUpgrade() {
   if (token == 0) return;
   Send(DatagramUpgrade{token});
   connection_->UpgradeOutput();
-  connection_->AddPrefetchRange(this, sizeof(*this));
+  const auto hot_bytes =
+      reinterpret_cast<uintptr_t>(&remote_.generation) - reinterpret_cast<uintptr_t>(this);
+  connection_->AddPrefetchRange(this, hot_bytes);
   connection_->AddPrefetchRange(handler_, kHandlerPrefetchBytes);
   is_upgrade_expected_ = true;
 }

@@ -173,21 +173,18 @@ class Channel final : private Connection::Handler {
   void SendUpgrade();
   absl::Status AcceptUpgrade(std::string_view payload, std::string_view remainder);
 
+  // Sending reads only the first cache line, and receiving stops within `remote_`.
   Runtime& runtime_;
   std::unique_ptr<Connection> connection_;
-  // These two are created on first use.
-  std::unique_ptr<BackgroundSender> background_sender_;
-  std::unique_ptr<BackgroundReceiver> background_receiver_;
+  std::unique_ptr<BackgroundSender> background_sender_;  // Created on first use.
   const size_t max_small_frame_bytes_;
+  uint64_t remote_features_ = 0;
   Handler* handler_;
   FramePreviewer* previewer_ = nullptr;
   const Credentials* credentials_;  // Null on the dialing side.
-  std::shared_ptr<void> credentials_listener_;
-  Hello local_;
-  Hello remote_;
-  uint64_t remote_features_ = 0;
   size_t partial_frame_bytes_ = 0;  // Of a large frame in the connection's input.
   size_t previewed_bytes_ = 0;      // Of the next input.
+  bool* destroyed_flag_ = nullptr;
   Role role_ = Role::kNone;
   uint8_t frames_until_upgrade_ = 0;  // Not 0 while a dialer delays the upgrade.
   bool is_upgrade_expected_ = false;
@@ -195,7 +192,10 @@ class Channel final : private Connection::Handler {
   bool is_open_ = false;
   bool is_closing_ = false;
   bool is_closed_ = false;
-  bool* destroyed_flag_ = nullptr;
+  Hello remote_;
+  Hello local_;
+  std::unique_ptr<BackgroundReceiver> background_receiver_;  // Created on first use.
+  std::shared_ptr<void> credentials_listener_;
   Runtime::TimerId close_timer_ = 0;
 };
 
