@@ -18,6 +18,7 @@
 #include "cluster/process.h"
 #include "common/block_cache.h"
 #include "common/byte_buffer.h"
+#include "common/record_memory.h"
 #include "runtime/huge_page_prefaulter.h"
 
 namespace {
@@ -29,6 +30,8 @@ constexpr size_t kMinHugeBlockBytes = kSegmentBytes / 2;
 constinit thread_local pairkv::BlockCache block_cache;
 constinit thread_local pairkv::HugePagePrefaulter* prefaulter = nullptr;
 constinit thread_local mi_heap_t* short_lived_heap = nullptr;
+constinit thread_local mi_heap_t* record_heap = nullptr;
+constinit thread_local pairkv::BlockCache* record_cache = nullptr;  // In front of `record_heap`.
 
 struct BlockCacheCloser {
   ~BlockCacheCloser() { block_cache.Close(); }
@@ -45,6 +48,24 @@ char* AllocateShortLivedBytes(size_t byte_count) {
       short_lived_heap != nullptr ? mi_heap_malloc(short_lived_heap, byte_count) : nullptr;
   if (block == nullptr) block = mi_malloc(byte_count);
   return static_cast<char*>(FinishAllocation(block, byte_count));
+}
+
+char* AllocateRecord(size_t byte_count) {
+  if (byte_count >= kMinHugeBlockBytes) [[unlikely]] {
+    return AllocateShortLivedBytes(byte_count);
+  }
+  const auto allocate = [](size_t block_bytes) { return mi_heap_malloc(record_heap, block_bytes); };
+  return static_cast<char*>(
+      FinishAllocation(record_cache->Allocate(byte_count, allocate), byte_count));
+}
+
+// Its pages share the segments of the default heap.
+void CreateRecordHeap() {
+  record_heap = mi_heap_new();
+  if (record_heap == nullptr) return;
+  record_cache = new pairkv::BlockCache();
+  pairkv::record_memory = {
+      AllocateRecord, [](char* block, size_t byte_count) { record_cache->Free(block, byte_count); }};
 }
 
 // Returns true if a mapping counts against a limit even while it is untouched.
@@ -118,7 +139,8 @@ void pairkv::EnableHugePages() {
     arena = CreateDefaultArena();
     CreateShortLivedHeap();
   }
-  // Never destroyed, because the thread allocates until the process exits.
+  // Neither is ever destroyed, because the thread allocates until the process exits.
+  CreateRecordHeap();
   prefaulter = new HugePagePrefaulter(arena);
 }
 
@@ -139,7 +161,7 @@ size_t pairkv::MeasureProcessMemory(size_t min_resident_bytes) {
     *static_cast<size_t*>(total) += area->reserved;
     return true;
   };
-  for (const mi_heap_t* heap : {mi_heap_get_default(), short_lived_heap}) {
+  for (const mi_heap_t* heap : {mi_heap_get_default(), short_lived_heap, record_heap}) {
     if (heap != nullptr)
       mi_heap_visit_blocks(heap, /*visit_all_blocks=*/false, add_page, &byte_count);
   }

@@ -21,12 +21,12 @@ class BlockCache {
  public:
   static constexpr size_t kMaxBlockBytes = 4096;
 
-  // Returns null if no memory is left.
-  void* Allocate(size_t byte_count) {
-    if (byte_count > kMaxBlockBytes) return std::malloc(byte_count);
+  // Returns null if no memory is left. `allocate` supplies the blocks that the cache lacks.
+  void* Allocate(size_t byte_count, void* (*allocate)(size_t) = std::malloc) {
+    if (byte_count > kMaxBlockBytes) return allocate(byte_count);
     const auto [class_index, block_bytes] = GetSizeClass(byte_count);
     uint16_t& count = counts_[class_index];
-    if (count == 0) return std::malloc(block_bytes);
+    if (count == 0) return allocate(block_bytes);
     if (--count > 0) PrefetchBytes(blocks_[class_index][count - 1], kPrefetchBytes);
     return blocks_[class_index][count];
   }

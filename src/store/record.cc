@@ -4,9 +4,9 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <memory>
 
 #include "common/check.h"
+#include "common/record_memory.h"
 #include "common/size_class.h"
 
 namespace pairkv {
@@ -77,7 +77,7 @@ void Record::SetBytes(char* bytes) const {
 void Record::Free() {
   size_t byte_count = 0;
   delete ReadView(byte_count).hash;
-  std::allocator<char>().deallocate(GetBytes(), GetBlockBytes(byte_count));
+  record_memory.free(GetBytes(), GetBlockBytes(byte_count));
 }
 
 char* Record::Build(std::string_view key, const RecordView& view, std::string_view suffix) {
@@ -88,7 +88,7 @@ char* Record::Build(std::string_view key, const RecordView& view, std::string_vi
   const Header header(view, payload.size() + suffix.size());
   const size_t byte_count =
       GetStringBytes(key.size()) + header.view().size() + payload.size() + suffix.size();
-  char* bytes = std::allocator<char>().allocate(GetBlockBytes(byte_count));
+  char* bytes = record_memory.allocate(GetBlockBytes(byte_count));
   CopyBytes(suffix, CopyBytes(payload, CopyBytes(header.view(), WriteString(bytes, key))));
   return bytes;
 }
@@ -117,7 +117,7 @@ void Record::Assign(const RecordView& view, std::string_view suffix) const {
   }
   SetBytes(Build(key, view, suffix));
   if (previous_hash != view.hash) delete previous_hash;
-  std::allocator<char>().deallocate(bytes, block_bytes);
+  record_memory.free(bytes, block_bytes);
 }
 
 void EncodeRecord(const Record& record, ByteBuffer& output) {
