@@ -170,6 +170,13 @@ void BufferedConnection::DeliverInput(std::string_view bytes) {
   }
 }
 
+InputPreviewer* BufferedConnection::PreviewInput(std::string_view bytes) {
+  // PreviewSlice gets the input that has to wait.
+  const bool is_postponed = !is_high_priority_ && context_.input_scheduler.is_budget_spent();
+  if (!input_.empty() || is_paused_ || is_close_reported_ || is_postponed) return nullptr;
+  return handler_->PreviewData(bytes);
+}
+
 void BufferedConnection::RecordArrival() {
   last_arrival_time_ = context_.input_scheduler.arrival_time();
   if (!is_input_pending_ || input_.empty()) first_arrival_time_ = last_arrival_time_;
@@ -210,6 +217,17 @@ bool BufferedConnection::TryStartSlice() {
 void BufferedConnection::RunSlice() {
   is_in_backlog_ = false;
   DeliverPendingInput();
+}
+
+size_t BufferedConnection::PrefetchSlice() const {
+  PrefetchString(input_.view());
+  PrefetchHandler();
+  return input_.size();
+}
+
+InputPreviewer* BufferedConnection::PreviewSlice() {
+  if (input_.empty() || !is_input_pending_ || is_paused_ || is_close_reported_) return nullptr;
+  return handler_->PreviewData(input_.view());
 }
 
 bool BufferedConnection::CallOnData(std::string_view bytes) {

@@ -78,6 +78,8 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   // second reads what the first has loaded.
   virtual void PrefetchForFlush() const {}
   virtual void PrefetchFlushSpace(size_t /*byte_count*/) const {}
+  // Starts to load the ranges of AddPrefetchRange.
+  virtual void PrefetchHandler() const {}
   // Whether Flush must be called although output() is empty.
   virtual bool HasTransportOutput() const { return false; }
 
@@ -96,10 +98,7 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   // Passes `bytes` to the handler, which may destroy this connection.
   void DeliverInput(std::string_view bytes);
   // Announces that DeliverInput will probably get `bytes`. See Handler::PreviewData.
-  InputPreviewer* PreviewInput(std::string_view bytes) {
-    return input_.empty() && !is_paused_ && !is_close_reported_ ? handler_->PreviewData(bytes)
-                                                                : nullptr;
-  }
+  InputPreviewer* PreviewInput(std::string_view bytes);
   // Removes the input that is queued for the handler.
   ByteBuffer TakeQueuedInput() { return std::move(input_); }
   // The next three call the handler later.
@@ -114,6 +113,8 @@ class BufferedConnection : public Connection, private InputScheduler::Task {
   // Returns true if the handler may run now, and otherwise joins the backlog.
   bool TryStartSlice();
   void RunSlice() final;
+  size_t PrefetchSlice() const final;
+  InputPreviewer* PreviewSlice() final;
   // Precedes the addition of input.
   void RecordArrival();
   // Returns false if the handler destroyed this connection.

@@ -53,6 +53,8 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   void AddPrefetchRange(const void* address, size_t byte_count) {
     prefetch_ranges_.emplace_back(address, byte_count);
   }
+  // Starts to load those ranges.
+  void PrefetchState() const override;
 
   // See HybridStream.
   size_t Flush(std::string_view bytes, ByteBuffer& tcp_output);
@@ -64,7 +66,6 @@ class DatagramPath final : private DatagramSocket::Receiver, private HybridStrea
   absl::StatusOr<std::string_view> ReceiveRecords(std::string_view input, ByteBuffer& storage);
 
  private:
-  void PrefetchState() const override;
   InputPreviewer* PreviewDatagram(const SocketAddress& source, std::string_view segment) override;
   void OnDatagram(const SocketAddress& source, std::string_view segment) override;
   void SendDatagram(const SegmentHeader& header, std::string_view payload) override;

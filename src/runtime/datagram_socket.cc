@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/prefetch.h"
+#include "runtime/preview_run.h"
 
 namespace pairkv {
 namespace {
@@ -212,16 +213,12 @@ void DatagramSocket::DispatchSegments() {
   for (const ReceivedSegment& segment : received_segments_) {
     if (segment.receiver != nullptr) segment.receiver->PrefetchState();
   }
-  // All connections of a node have the same previewer.
-  InputPreviewer* last_previewer = nullptr;
+  PreviewRun run;
   for (const ReceivedSegment& segment : received_segments_) {
     if (segment.receiver == nullptr) continue;
-    InputPreviewer* previewer = segment.receiver->PreviewDatagram(*segment.source, segment.view());
-    if (previewer == nullptr || previewer == last_previewer) continue;
-    if (last_previewer != nullptr) last_previewer->Finish();
-    last_previewer = previewer;
+    run.AddPreviewer(segment.receiver->PreviewDatagram(*segment.source, segment.view()));
   }
-  if (last_previewer != nullptr) last_previewer->Finish();
+  run.Finish();
   for (const ReceivedSegment& segment : received_segments_) {
     if (const auto entry = receivers_.find(segment.token); entry != receivers_.end()) {
       entry->second.receiver->OnDatagram(*segment.source, segment.view());

@@ -51,6 +51,9 @@ class HybridConnection : public BufferedConnection, private DatagramPath::Owner 
   void PrefetchFlushSpace(size_t byte_count) const final {
     if (path_ != nullptr) path_->PrefetchSpace(byte_count);
   }
+  void PrefetchHandler() const final {
+    if (path_ != nullptr) path_->PrefetchState();
+  }
   void Flush() override;
 
  private:

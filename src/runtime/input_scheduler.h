@@ -20,6 +20,10 @@ class InputScheduler {
     virtual ~Task() = default;
     // The task has left the backlog. May destroy it.
     virtual void RunSlice() = 0;
+    // These two steps precede RunSlice, and must not change any behavior. Each runs for a group of
+    // tasks before the next, so that the cache misses overlap. The first returns the input's size.
+    virtual size_t PrefetchSlice() const { return 0; }
+    virtual InputPreviewer* PreviewSlice() { return nullptr; }
   };
 
   InputScheduler(Runtime& runtime, const TransportTuning& tuning)
@@ -29,6 +33,8 @@ class InputScheduler {
   void StartBudget();
   // Starts a slice, or returns false if the budget is used up.
   bool TryStartSlice();
+  // Whether TryStartSlice has failed since the last start of a budget.
+  bool is_budget_spent() const { return is_budget_spent_; }
   bool IsSliceOver() const { return runtime_.ReadPreciseTime() >= slice_end_time_; }
 
   // The mean time at which the input that is being passed on reached the host. The loop sets it
@@ -51,11 +57,14 @@ class InputScheduler {
 
  private:
   void RunBacklog();
+  // Prefetches for the first tasks of the backlog, which is not empty, and returns their number.
+  size_t PrefetchGroup();
 
   Runtime& runtime_;
   const TransportTuning& tuning_;
   Time budget_end_time_ = Time::max();
   Time slice_end_time_ = Time::max();
+  bool is_budget_spent_ = false;
   Time arrival_time_{};
   std::deque<Task*> backlog_;
   size_t queued_bytes_ = 0;
