@@ -1,6 +1,7 @@
 #include "runtime/buffered_connection.h"
 
 #include <algorithm>
+#include <span>
 
 #include "common/check.h"
 
@@ -11,6 +12,7 @@ constexpr size_t kMaxSpareBytes = size_t{2} << 20U;
 constexpr size_t kMaxSpareBufferBytes = size_t{512} << 10U;
 constexpr size_t kMaxSmallFlushBytes = size_t{32} << 10U;
 constexpr size_t kFlushGroupSize = 16;  // Connections whose cache misses overlap.
+constexpr size_t kConnectionPrefetchBytes = 8 * kCacheLineBytes;  // With the fields of a subclass.
 constexpr size_t kLargeFlushBudgetBytes = 4 * kMaxFlushBytes;
 // A connection in the backlog stops reading above this.
 constexpr size_t kMaxBacklogInputBytes = size_t{256} << 10U;
@@ -48,11 +50,19 @@ void FlushQueue::FlushConnections(absl::FunctionRef<void()> after_high_priority)
                      connections_.begin() + static_cast<ptrdiff_t>(count));
 }
 
+// Each loop reads what the previous one has requested.
 void FlushQueue::PrefetchGroup(size_t start_index, size_t end_index) const {
-  for (size_t index = start_index; index < end_index; ++index) {
-    if (const BufferedConnection* connection = connections_[index]) {
-      connection->PrefetchFlushSpace(connection->output_.size());
-    }
+  const auto group = std::span(connections_).subspan(start_index, end_index - start_index);
+  for (const BufferedConnection* connection : group) {
+    if (connection != nullptr) PrefetchBytes(connection, kConnectionPrefetchBytes);
+  }
+  for (const BufferedConnection* connection : group) {
+    if (connection == nullptr) continue;
+    connection->PrefetchForFlush();
+    PrefetchString(connection->output_.view());
+  }
+  for (const BufferedConnection* connection : group) {
+    if (connection != nullptr) connection->PrefetchFlushSpace(connection->output_.size());
   }
 }
 
@@ -150,7 +160,6 @@ void BufferedConnection::RequestFlush() {
   if (std::exchange(is_flush_queued_, true)) return;
   FlushQueue& queue = context_.flush_queue;
   queue.connections_.push_back(this);
-  PrefetchForFlush();
   if (queue.on_queued_) queue.on_queued_();
 }
 
