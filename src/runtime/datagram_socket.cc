@@ -11,6 +11,10 @@ namespace {
 
 constexpr size_t kMaxSocketCount = 16;
 constexpr size_t kMaxSpareRunBytes = size_t{8} << 20U;  // Of all runs of a socket.
+// The segments that are prefetched together. With more, the first lines would leave the cache
+// before they are used.
+constexpr size_t kMaxGroupSegmentCount = 16;
+constexpr size_t kMaxGroupBytes = size_t{8} << 10U;
 
 void AppendSegment(std::string& bytes, uint64_t token, const SegmentHeader& header,
                    std::string_view payload) {
@@ -204,28 +208,41 @@ bool DatagramSocket::TryJoinSegment(const SocketAddress& source, uint64_t token,
 }
 
 void DatagramSocket::DispatchSegments() {
-  for (ReceivedSegment& segment : received_segments_) {
+  for (std::span<ReceivedSegment> rest = received_segments_; !rest.empty();) {
+    size_t count = 0;
+    for (size_t byte_count = 0;
+         count < std::min(rest.size(), kMaxGroupSegmentCount) && byte_count < kMaxGroupBytes;
+         ++count) {
+      byte_count += rest[count].bytes.size();
+    }
+    DispatchGroup(rest.first(count));
+    rest = rest.subspan(count);
+  }
+  received_segments_.clear();
+  received_end_ = nullptr;
+}
+
+void DatagramSocket::DispatchGroup(std::span<ReceivedSegment> segments) {
+  for (ReceivedSegment& segment : segments) {
     const auto entry = receivers_.find(segment.token);
     if (entry == receivers_.end()) continue;
     segment.receiver = entry->second.receiver;
     PrefetchBytes(segment.receiver, entry->second.prefetch_bytes);
   }
-  for (const ReceivedSegment& segment : received_segments_) {
+  for (const ReceivedSegment& segment : segments) {
     if (segment.receiver != nullptr) segment.receiver->PrefetchState();
   }
   PreviewRun run;
-  for (const ReceivedSegment& segment : received_segments_) {
+  for (const ReceivedSegment& segment : segments) {
     if (segment.receiver == nullptr) continue;
     run.AddPreviewer(segment.receiver->PreviewDatagram(*segment.source, segment.view()));
   }
   run.Finish();
-  for (const ReceivedSegment& segment : received_segments_) {
+  for (const ReceivedSegment& segment : segments) {
     if (const auto entry = receivers_.find(segment.token); entry != receivers_.end()) {
       entry->second.receiver->OnDatagram(*segment.source, segment.view());
     }
   }
-  received_segments_.clear();
-  received_end_ = nullptr;
 }
 
 DatagramSocket* DatagramSocketSet::GetSocket(const SocketAddress& address) {

@@ -66,7 +66,7 @@ class DatagramSocket {
    public:
     virtual ~Receiver() = default;
     // These two steps precede OnDatagram, and must not change any behavior. Each runs for all
-    // segments of a batch before the next one, so that the cache misses overlap.
+    // segments of a group before the next one, so that the cache misses overlap.
     virtual void PrefetchState() const {}
     virtual InputPreviewer* PreviewDatagram(const SocketAddress& /*source*/,
                                             std::string_view /*segment*/) {
@@ -148,7 +148,7 @@ class DatagramSocket {
     const SocketAddress* source = nullptr;
     uint64_t token = 0;
     std::span<char> bytes;
-    Receiver* receiver = nullptr;  // Valid until the first OnDatagram of the batch.
+    Receiver* receiver = nullptr;  // Valid until the first OnDatagram of its group.
   };
   struct QueuedRun {
     DatagramRun run;
@@ -167,6 +167,7 @@ class DatagramSocket {
   // Adds the oldest `min_count` runs of `priority`, and the overdue ones, to the batch.
   void TakeDueRuns(Priority priority, Time now, size_t min_count);
   void SendBatch();
+  void DispatchGroup(std::span<ReceivedSegment> segments);
   // Returns true after appending the payload of `segment` to the last received one.
   bool TryJoinSegment(const SocketAddress& source, uint64_t token, std::span<char> segment);
 
