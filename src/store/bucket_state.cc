@@ -179,7 +179,7 @@ void BucketState::UpdateMinVersion() {
 bool BucketState::ApplyEntry(WriteEntry& entry) {
   if (!AreValidMutations(entry.mutations, uploads_)) return false;
   const std::string_view results = entry.result ? entry.result->results : std::string_view();
-  ByteBuffer changes;
+  ByteBuffer& changes = changed_keys_buffer;
   ApplyMutations(entry.mutations, position_.index + 1, results, changes);
   if (IsFeedOn()) RecordWrite(entry, changes.view());
   if (entry.result) results_.Append(*entry.result);
@@ -197,7 +197,7 @@ bool BucketState::ApplyEntry(const ResolveEntry& entry) {
   const bool has_deferred_mutations = !entry.deferred_mutations.empty();
   if (has_deferred_mutations && !AreValidMutations(entry.deferred_mutations)) return false;
   if (entry.is_commit) {
-    ByteBuffer changes;
+    ByteBuffer& changes = changed_keys_buffer;
     ApplyMutations(prepared.entry.mutations, prepared.index, entry.results, changes, entry.time);
     if (has_deferred_mutations) {
       ApplyMutations(entry.deferred_mutations, prepared.index, {}, changes);
