@@ -17,7 +17,8 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       backup_(context, peers_,
               [this](BucketId bucket, std::string_view entry) {
                 transactions_.OnBackupPrepared(bucket, entry);
-              }),
+              },
+              [this](std::string_view items) { prefetcher_.PrefetchBatchItems(items); }),
       copy_sender_(context, peers_,
                    [this](Bucket& bucket) {
                      const BucketId id = bucket.id;

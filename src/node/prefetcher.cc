@@ -7,13 +7,16 @@
 #include "common/prefetch.h"
 #include "protocol/batched_read.h"
 #include "protocol/keys.h"
+#include "replication/backup.h"
 #include "replication/messages.h"
 #include "transaction/messages.h"
 
 namespace pairkv {
 namespace {
 
-// Beyond these, the first lines would leave the cache before they are used.
+// With more buckets, the first lines would leave the cache before they are used.
+constexpr size_t kMaxGroupBucketCount = 12;
+// These bound the work for one frame.
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;
 
@@ -57,6 +60,13 @@ void Prefetcher::AddFrame(MessageType type, std::string_view payload) {
     default:
       break;
   }
+}
+
+bool Prefetcher::IsFull() const { return bucket_lookups_.size() >= kMaxGroupBucketCount; }
+
+void Prefetcher::PrefetchBatchItems(std::string_view items) {
+  AddBatchItems(items);
+  Finish();
 }
 
 // Each paragraph is one step. It reads what the paragraph before it has requested.
@@ -156,7 +166,7 @@ void Prefetcher::AddVote(const AttemptId& id) {
 void Prefetcher::AddBatchItems(std::string_view items) {
   Decoder decoder(items);
   BatchItem item;
-  for (size_t index = 0; index < kMaxItemCount && !decoder.empty() && decoder.Read(item); ++index) {
+  for (size_t index = 0; index < Backup::kPrefetchItemCount && !decoder.empty() && decoder.Read(item); ++index) {
     if (item.type == BatchItemType::kEntry) {
       AddEntry(item.bucket, item.bytes);
     } else {

@@ -23,7 +23,10 @@ class Prefetcher final : public FramePreviewer {
       : buckets_(buckets), map_(map), transactions_(transactions) {}
 
   void AddFrame(MessageType type, std::string_view payload) override;
+  bool IsFull() const override;
   void Finish() override;
+  // See Backup::PrefetchCallback.
+  void PrefetchBatchItems(std::string_view items);
 
  private:
   // What a frame reads outside of the Bucket object.

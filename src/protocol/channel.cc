@@ -122,7 +122,7 @@ size_t FramePreviewer::AddFrames(std::string_view input) {
     if (input.size() - offset - kFrameHeaderBytes < header.payload_bytes) break;
     AddFrame(header.type, input.substr(offset + kFrameHeaderBytes, header.payload_bytes));
     offset += kFrameHeaderBytes + header.payload_bytes;
-    if (header.type == DatagramUpgrade::kType) break;
+    if (header.type == DatagramUpgrade::kType || IsFull()) break;
   }
   return offset;
 }

@@ -69,6 +69,8 @@ class FramePreviewer : public InputPreviewer {
  public:
   // `payload` is not validated, and stays valid until Finish returns.
   virtual void AddFrame(MessageType type, std::string_view payload) = 0;
+  // Whether a run should end after the last added frame.
+  virtual bool IsFull() const { return false; }
 
   // Adds a run of the complete frames at the start of `input`, and returns its size in bytes.
   size_t AddFrames(std::string_view input);

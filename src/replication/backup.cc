@@ -61,7 +61,9 @@ bool Backup::OnBatch(NodeId peer, const Batch& batch) {
   }
   PendingAck pending{0, {batch.sequence}};
   Decoder decoder(batch.items);
-  for (BatchItem item; !decoder.empty();) {
+  BatchItem item;
+  for (size_t index = 0; !decoder.empty(); ++index) {
+    if (index > 0 && index % kPrefetchItemCount == 0) prefetch_items_(decoder.remaining());
     if (!decoder.Read(item) || !HandleItem(item, pending.ack)) return false;
   }
   TrimWindow(peer, batch);

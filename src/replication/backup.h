@@ -16,9 +16,18 @@ class Backup {
  public:
   // Receives a bucket and the encoded PrepareEntry that was just appended to it.
   using PrepareCallback = absl::AnyInvocable<void(BucketId, std::string_view)>;
+  // Prefetches for the first kPrefetchItemCount of the encoded items, and changes nothing.
+  using PrefetchCallback = absl::AnyInvocable<void(std::string_view items)>;
+  // The FramePreviewer covers this many items of a batch, and the PrefetchCallback each further
+  // group. With more, the first lines would leave the cache before they are used.
+  static constexpr size_t kPrefetchItemCount = 12;
 
-  Backup(NodeContext& context, PeerNetwork& peers, PrepareCallback on_prepared)
-      : context_(context), peers_(peers), on_prepared_(std::move(on_prepared)) {}
+  Backup(NodeContext& context, PeerNetwork& peers, PrepareCallback on_prepared,
+         PrefetchCallback prefetch_items)
+      : context_(context),
+        peers_(peers),
+        on_prepared_(std::move(on_prepared)),
+        prefetch_items_(std::move(prefetch_items)) {}
 
   // Returns null unless this node is the backup of `bucket` in `epoch`, and has not fenced it.
   Bucket* FindBucket(BucketId bucket, Epoch epoch) const;
@@ -55,6 +64,7 @@ class Backup {
   NodeContext& context_;
   PeerNetwork& peers_;
   PrepareCallback on_prepared_;
+  PrefetchCallback prefetch_items_;
   std::map<NodeId, Link> links_;
   std::map<NodeId, std::deque<PendingAck>> pending_acks_;
 };
