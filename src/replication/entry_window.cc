@@ -10,8 +10,9 @@ namespace pairkv {
 namespace {
 
 // Together they bound what an idle window holds without a charge.
-constexpr size_t kMaxFreeBlockCount = 8;
+constexpr size_t kMaxFreeBlockCount = 64;
 constexpr size_t kMaxFreeBlockBytes = size_t{128} << 10U;
+constexpr size_t kMaxFreeBytes = size_t{1} << 20U;
 
 }  // namespace
 
@@ -41,6 +42,7 @@ std::shared_ptr<EntryWindow::Block> EntryWindow::SealBlock() {
   } else {
     open_ = std::move(free_blocks_.back());
     free_blocks_.pop_back();
+    free_bytes_ -= open_->GetAllocatedBytes();
   }
   open_->start_offset_ = block->end_offset();
   // The next block is probably as large, and its buffers were last used milliseconds ago.
@@ -57,10 +59,11 @@ void EntryWindow::ReleaseBlock(std::shared_ptr<Block> block) {
   const size_t byte_count = block->GetAllocatedBytes();
   sealed_bytes_ -= byte_count;
   UpdateCharge();
-  if (byte_count > kMaxFreeBlockBytes || free_blocks_.size() == kMaxFreeBlockCount) return;
+  if (byte_count > kMaxFreeBlockBytes || free_bytes_ + byte_count > kMaxFreeBytes || free_blocks_.size() == kMaxFreeBlockCount) return;
   block->items_.Clear();
   block->records_.Clear();
   if (std::exchange(block->undo_prefix_bytes_, 0) > 0) block->undo_prefixes_.clear();
+  free_bytes_ += block->GetAllocatedBytes();
   free_blocks_.push_back(std::move(block));
 }
 

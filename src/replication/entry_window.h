@@ -84,6 +84,7 @@ class EntryWindow {
   MemoryAccount account_;
   std::deque<std::shared_ptr<Block>> sealed_;  // Each has records.
   std::vector<std::shared_ptr<Block>> free_blocks_;
+  size_t free_bytes_ = 0;  // Allocated by `free_blocks_`.
 };
 
 }  // namespace pairkv
