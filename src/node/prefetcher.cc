@@ -15,7 +15,7 @@ namespace pairkv {
 namespace {
 
 // With more buckets, the first lines would leave the cache before they are used.
-constexpr size_t kMaxGroupBucketCount = 12;
+constexpr size_t kMaxGroupBucketCount = 24;
 // These bound the work for one frame.
 constexpr size_t kMaxKeyCount = 512;
 constexpr size_t kMaxItemCount = 512;

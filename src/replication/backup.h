@@ -20,7 +20,7 @@ class Backup {
   using PrefetchCallback = absl::AnyInvocable<void(std::string_view items)>;
   // The FramePreviewer covers this many items of a batch, and the PrefetchCallback each further
   // group. With more, the first lines would leave the cache before they are used.
-  static constexpr size_t kPrefetchItemCount = 12;
+  static constexpr size_t kPrefetchItemCount = 24;
 
   Backup(NodeContext& context, PeerNetwork& peers, PrepareCallback on_prepared,
          PrefetchCallback prefetch_items)

@@ -13,7 +13,7 @@ constexpr size_t kMaxSocketCount = 16;
 constexpr size_t kMaxSpareRunBytes = size_t{8} << 20U;  // Of all runs of a socket.
 // The segments that are prefetched together. With more, the first lines would leave the cache
 // before they are used.
-constexpr size_t kMaxGroupSegmentCount = 16;
+constexpr size_t kMaxGroupSegmentCount = 8;
 constexpr size_t kMaxGroupBytes = size_t{8} << 10U;
 
 void AppendSegment(std::string& bytes, uint64_t token, const SegmentHeader& header,

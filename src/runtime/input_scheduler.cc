@@ -7,7 +7,7 @@ namespace pairkv {
 namespace {
 
 // With more, the first prefetched lines would leave the cache before they are used.
-constexpr size_t kMaxGroupTaskCount = 24;
+constexpr size_t kMaxGroupTaskCount = 8;
 constexpr size_t kMaxGroupInputBytes = size_t{8} << 10U;
 
 }  // namespace
