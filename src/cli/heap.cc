@@ -64,8 +64,9 @@ void CreateRecordHeap() {
   record_heap = mi_heap_new();
   if (record_heap == nullptr) return;
   record_cache = new pairkv::BlockCache();
-  pairkv::record_memory = {
-      AllocateRecord, [](char* block, size_t byte_count) { record_cache->Free(block, byte_count); }};
+  pairkv::record_memory = {AllocateRecord, [](char* block, size_t byte_count) {
+                             record_cache->Free(block, byte_count);
+                           }};
 }
 
 // Returns true if a mapping counts against a limit even while it is untouched.

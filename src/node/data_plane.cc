@@ -14,11 +14,12 @@ DataPlane::DataPlane(NodeContext& context, absl::AnyInvocable<NodeStatus()> get_
       prefetcher_(context.buckets, context.map, transactions_),
       peers_(context, *this, prefetcher_, liveness_.monitor()),
       replicator_(context, peers_, [this](Bucket& bucket) { view_changer_.AbandonEpoch(bucket); }),
-      backup_(context, peers_,
-              [this](BucketId bucket, std::string_view entry) {
-                transactions_.OnBackupPrepared(bucket, entry);
-              },
-              [this](std::string_view items) { prefetcher_.PrefetchBatchItems(items); }),
+      backup_(
+          context, peers_,
+          [this](BucketId bucket, std::string_view entry) {
+            transactions_.OnBackupPrepared(bucket, entry);
+          },
+          [this](std::string_view items) { prefetcher_.PrefetchBatchItems(items); }),
       copy_sender_(context, peers_,
                    [this](Bucket& bucket) {
                      const BucketId id = bucket.id;

@@ -166,7 +166,8 @@ void Prefetcher::AddVote(const AttemptId& id) {
 void Prefetcher::AddBatchItems(std::string_view items) {
   Decoder decoder(items);
   BatchItem item;
-  for (size_t index = 0; index < Backup::kPrefetchItemCount && !decoder.empty() && decoder.Read(item); ++index) {
+  for (size_t index = 0;
+       index < Backup::kPrefetchItemCount && !decoder.empty() && decoder.Read(item); ++index) {
     if (item.type == BatchItemType::kEntry) {
       AddEntry(item.bucket, item.bytes);
     } else {

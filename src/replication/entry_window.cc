@@ -59,7 +59,9 @@ void EntryWindow::ReleaseBlock(std::shared_ptr<Block> block) {
   const size_t byte_count = block->GetAllocatedBytes();
   sealed_bytes_ -= byte_count;
   UpdateCharge();
-  if (byte_count > kMaxFreeBlockBytes || free_bytes_ + byte_count > kMaxFreeBytes || free_blocks_.size() == kMaxFreeBlockCount) return;
+  if (byte_count > kMaxFreeBlockBytes || free_bytes_ + byte_count > kMaxFreeBytes ||
+      free_blocks_.size() == kMaxFreeBlockCount)
+    return;
   block->items_.Clear();
   block->records_.Clear();
   if (std::exchange(block->undo_prefix_bytes_, 0) > 0) block->undo_prefixes_.clear();

@@ -34,7 +34,8 @@ void FlushQueue::FlushConnections(absl::FunctionRef<void()> after_high_priority)
   size_t postponed_count = 0;
   size_t large_flush_bytes = 0;
   for (size_t index = 0; index < count; ++index) {
-    if (index % kFlushGroupSize == 0) PrefetchGroup(index, std::min(index + kFlushGroupSize, count));
+    if (index % kFlushGroupSize == 0)
+      PrefetchGroup(index, std::min(index + kFlushGroupSize, count));
     BufferedConnection* connection = std::exchange(connections_[index], nullptr);
     if (connection == nullptr) continue;
     if (const size_t byte_count = connection->output_.size(); byte_count > kMaxSmallFlushBytes) {

@@ -152,7 +152,7 @@ class HybridStream {
   uint64_t acked_offset_ = 0;
   uint64_t record_end_offset_ = 0;   // Of the last record.
   uint64_t awaited_ack_offset_ = 0;  // Valid while ack_receive_deadline_ is set.
-  ByteBuffer unacknowledged_;       // The last bytes before sent_offset_ that no record carried.
+  ByteBuffer unacknowledged_;        // The last bytes before sent_offset_ that no record carried.
   Time ack_receive_deadline_ = Time::max();
   Duration ack_timeout_ = kAckTimeout;    // For the last request.
   std::array<TimedSend, 2> timed_sends_;  // An older unacknowledged one, and the last.

@@ -64,7 +64,8 @@ class TimerQueue {
   std::vector<uint32_t> free_slots_;
   std::vector<HeapEntry> heap_;
   std::vector<HeapEntry> unsorted_;
-  Time unsorted_deadline_ = Time::max();  // At most each in `unsorted_`; the maximum if it is empty.
+  Time unsorted_deadline_ =
+      Time::max();  // At most each in `unsorted_`; the maximum if it is empty.
   Time last_cutoff_{};
   std::vector<Id> deferred_;
   uint64_t next_sequence_ = 0;

@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include <set>
+#include <vector>
 
 namespace pairkv {
 namespace {
@@ -24,6 +25,19 @@ TEST_F(BlockCacheTest, ReusesTheBlockThatWasFreedLast) {
   EXPECT_EQ(cache_.Allocate(100), first);
   std::free(first);
   std::free(second);
+}
+
+TEST_F(BlockCacheTest, CallsTheGivenFunctionOnlyForBlocksThatItLacks) {
+  static std::vector<size_t> requested_sizes;
+  requested_sizes.clear();
+  const auto allocate = [](size_t byte_count) {
+    requested_sizes.push_back(byte_count);
+    return std::malloc(byte_count);
+  };
+  for (const size_t byte_count : {100, 100, 5000, 5000}) {
+    cache_.Free(cache_.Allocate(byte_count, allocate), byte_count);
+  }
+  EXPECT_EQ(requested_sizes, (std::vector<size_t>{112, 5000, 5000}));
 }
 
 // Each request may receive the block of the previous, smaller one.

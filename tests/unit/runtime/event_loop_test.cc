@@ -18,7 +18,8 @@ namespace {
 using EventLoopTest = LoopFixture;
 using std::chrono::milliseconds;
 
-TEST(TimerQueueTest, RunsUncancelledTimersByDeadlineAndSequence) {
+// Time advances by `step`, and a delay is below 500 steps.
+void CheckRandomTimers(Duration step) {
   std::mt19937 random(1);
   TimerQueue queue;
   std::multimap<Time, size_t> pending;
@@ -26,20 +27,30 @@ TEST(TimerQueueTest, RunsUncancelledTimersByDeadlineAndSequence) {
   std::vector<size_t> expected;
   std::vector<size_t> actual;
   for (size_t index = 0; index < 5000; ++index) {
-    const Time deadline(index + random() % 500);
+    const Time now = step * index;
+    const Time deadline = now + step * (random() % 500);
     pending.emplace(deadline, index);
     ids.push_back(queue.Schedule(deadline, [&, index] { actual.push_back(index); }));
     const size_t cancelled_index = index - random() % std::min<size_t>(ids.size(), 600);
     queue.Cancel(ids[cancelled_index]);
     std::erase_if(pending, [&](const auto& timer) { return timer.second == cancelled_index; });
-    queue.RunExpired(Time(index), queue.next_sequence());
-    while (!pending.empty() && pending.begin()->first <= Time(index)) {
+    queue.RunExpired(now, queue.next_sequence());
+    while (!pending.empty() && pending.begin()->first <= now) {
       expected.push_back(pending.extract(pending.begin()).mapped());
     }
+    ASSERT_EQ(actual.size(), expected.size());
+    const std::optional<Time> next_deadline = queue.GetNextDeadline();
+    ASSERT_EQ(next_deadline.has_value(), !pending.empty());
+    ASSERT_TRUE(pending.empty() ||
+                (now < next_deadline && next_deadline <= pending.begin()->first));
   }
   EXPECT_GT(expected.size(), 1000);
   EXPECT_EQ(actual, expected);
 }
+
+TEST(TimerQueueTest, RunsUncancelledTimersByDeadlineAndSequence) { CheckRandomTimers(Duration(1)); }
+
+TEST(TimerQueueTest, OrdersNearAndDistantTimersTogether) { CheckRandomTimers(Duration(200)); }
 
 TEST_F(EventLoopTest, DeferredCallbacksPrecedeTheNextIteration) {
   std::string order;

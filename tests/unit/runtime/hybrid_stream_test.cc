@@ -242,6 +242,42 @@ void StartCongestion(StreamPair& pair) {
   for (StreamPair::End& end : pair.ends) end.datagram_count = 0;
 }
 
+TEST(HybridStreamTest, NodesHaveAHigherLimitOnlyWithOffloadAndWithoutLoss) {
+  for (const bool has_offload : {false, true}) {
+    for (const bool has_seen_loss : {false, true}) {
+      StreamPair pair(/*seed=*/1, /*are_nodes=*/true);
+      pair.has_segmentation_offload = has_offload;
+      pair.ValidatePath();
+      if (has_seen_loss) pair.ends[0].RecordMissedDatagram(pair.now);
+      for (int count = 0; count < 1000; ++count) {
+        pair.Write(0, kMaxPayloadBytes);
+        pair.RunFor(Duration(1));
+      }
+      const size_t max_bytes = has_offload && !has_seen_loss
+                                   ? HybridStream::kMaxPeerUnacknowledgedBytes
+                                   : HybridStream::kMaxUnacknowledgedBytes;
+      EXPECT_EQ(pair.ends[0].datagram_count, max_bytes / kMaxPayloadBytes);
+      pair.RunFor(milliseconds(5));
+      EXPECT_TRUE(pair.IsEverythingDelivered());
+    }
+  }
+}
+
+TEST(HybridStreamTest, NodesRepairALossWithinALargeWindow) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    StreamPair pair(seed, /*are_nodes=*/true);
+    pair.has_segmentation_offload = true;
+    pair.ValidatePath();
+    pair.loss_percent = {1, 1};
+    for (int count = 0; count < 20; ++count) {
+      pair.Write(pair.DrawBelow(2), pair.DrawBelow(HybridStream::kMaxPeerUnacknowledgedBytes / 2));
+      pair.RunFor(Duration(pair.DrawBelow(2000)));
+    }
+    pair.RunFor(2 * HybridStream::kAckTimeout);
+    ASSERT_TRUE(pair.IsEverythingDelivered()) << "seed=" << seed;
+  }
+}
+
 TEST(HybridStreamTest, LongWriteUsesDatagramsOnlyWithSegmentationOffloadAndWithoutCongestion) {
   for (const bool has_offload : {false, true}) {
     for (const bool is_congested : {false, true}) {

@@ -58,7 +58,7 @@ class StreamPair {
     Counters counters;
     SpacingController controller{2 * kMaxSpacing, counters};
     PacketPacer pacer{controller};
-    HybridStream stream{*this};
+    HybridStream stream{*this, pair.is_between_nodes};
     std::string written;
     size_t flushed_bytes = 0;
     bool is_urgent = true;  // Of the last write.
@@ -71,7 +71,8 @@ class StreamPair {
     Time last_miss_time = Time::min();
   };
 
-  explicit StreamPair(uint64_t seed = 1) : random_(seed) {}
+  explicit StreamPair(uint64_t seed = 1, bool are_nodes = false)
+      : is_between_nodes(are_nodes), random_(seed) {}
 
   size_t DrawBelow(size_t limit) { return random_() % limit; }
 
@@ -118,6 +119,7 @@ class StreamPair {
     return ends[0].received == ends[1].written && ends[1].received == ends[0].written;
   }
 
+  const bool is_between_nodes;
   std::array<End, 2> ends{End(*this, 0), End(*this, 1)};
   Time now{};
   std::array<size_t, 2> loss_percent{};  // By the index of the receiver.
@@ -146,7 +148,9 @@ class StreamPair {
     ByteBuffer records;
     end.flushed_bytes += end.stream.Flush(std::string_view(end.written).substr(end.flushed_bytes),
                                           end.is_urgent, now, records);
-    EXPECT_LE(end.stream.GetUnacknowledgedBytes(), HybridStream::kMaxUnacknowledgedBytes);
+    EXPECT_LE(end.stream.GetUnacknowledgedBytes(), is_between_nodes
+                                                       ? HybridStream::kMaxPeerUnacknowledgedBytes
+                                                       : HybridStream::kMaxUnacknowledgedBytes);
     if (!records.empty()) ++end.record_count;
     End& receiver = ends[1 - end.index];
     while (!records.empty()) {
