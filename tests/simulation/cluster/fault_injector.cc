@@ -92,9 +92,11 @@ void FaultInjector::Start() {
 
 void FaultInjector::HealCluster() {
   faults_.HealCluster();
+  // A stopped node is about to restart.
   const bool has_unproven_restart =
-      std::any_of(cluster_.nodes().begin(), cluster_.nodes().end(),
-                  [](const SimProgram* node) { return node->has_unproven_restart; });
+      std::any_of(cluster_.nodes().begin(), cluster_.nodes().end(), [](const SimProgram* node) {
+        return node->has_unproven_restart || (!node->is_running() && node->HasUnprovenLog());
+      });
   // Any other run must recover without an operator.
   if ((faults_.has_lost_disk() && has_unproven_restart && profile_ != FaultProfile::kSingle) ||
       profile_ == FaultProfile::kDataLoss) {

@@ -181,9 +181,7 @@ absl::Status SimCluster::CreateInstance(SimProgram& program) {
   };
   const auto get_memory_limit =
       [limit_bytes = program.memory_limit_bytes](const ClusterMap& /*map*/) { return limit_bytes; };
-  program.has_unproven_restart |= program.last_incarnation > 0 &&
-                                  !program.storage->files().empty() &&
-                                  program.synced_end.value_or(LogEnd()) == LogEnd();
+  program.has_unproven_restart |= program.HasUnprovenLog();
   auto node = Node::Start(process, program.storage->OpenDisk(process),
                           {.node = program.index,
                            .listen_address = address,

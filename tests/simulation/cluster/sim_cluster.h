@@ -49,6 +49,11 @@ struct SimClusterOptions {
 struct SimProgram {
   enum class Kind : uint8_t { kNode, kController, kClient };
 
+  // Whether a stopped node has data, but no synced end that would prove its log.
+  bool HasUnprovenLog() const {
+    return last_incarnation > 0 && !storage->files().empty() &&
+           synced_end.value_or(LogEnd()) == LogEnd();
+  }
   bool is_running() const { return process != nullptr; }
   bool is_node() const { return kind == Kind::kNode; }
 
@@ -65,7 +70,7 @@ struct SimProgram {
   absl::Status last_error;           // Why it last failed to start, or exited.
   // If set, a node has a SyncedEndFile, which a power loss clears.
   std::optional<LogEnd> synced_end = LogEnd();
-  // Whether a node has ever restarted without a synced end, which would prove its log.
+  // Whether a node has ever restarted with an unproven log.
   bool has_unproven_restart = false;
   std::unique_ptr<SimStorage> storage;
   std::unique_ptr<SimProcess> process;
