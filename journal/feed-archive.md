@@ -14,7 +14,7 @@ and about 115 MB a second.
 | Where is the reader's position? | A separate file: two files to commit atomically | In each block, so one checksum commits both |
 | How large is it? | Whole: 200 kB a block, 17 GB a day at one block a second | The buckets that changed. The first block of a segment has all |
 | A torn tail | Truncating it: a follower's offset becomes wrong, and damage in the middle would delete good blocks | A restart opens a segment that is named after the last good position, and so hides the tail |
-| Damage or a torn tail? | A file with the synced size | One block for each sync, so any later valid header proves damage |
+| Damage or a torn tail? | Only the next valid header as the proof of damage, which [missed a lost end](bugs/bug-archive-loses-its-ends.md) | That, and a file with the extent |
 | Seeking | An index file | File names, then headers; at most 8,192 blocks |
 | Compression | Not tried: the benchmark's values are random, so it could not show a gain | |
 
@@ -28,8 +28,8 @@ all steps. It found one bug. After a failed sync, an empty segment hides the blo
 that segment again, and a kill in between let the next process adopt a block that never reached the disk. It is
 now replaced by a rename.
 
-Damage in the newest segment breaks the chain of positions, and the archiver then refuses to continue. A stale
-position could repeat transactions, and a repeated `APPEND` corrupts a restore.
+Damage in the newest segment breaks the chain of positions. A stale position could repeat transactions, and a repeated
+`APPEND` corrupts a restore. The archiver at first refused to continue, and now [continues behind a gap](bugs/bug-archive-loses-its-ends.md).
 
 ## Restoring
 A backup stores each bucket's highest version. A transaction is in the backup if all its parts are at or below
@@ -52,6 +52,14 @@ feed, and compares again: it succeeds only if one point of the serial order has 
 | 2M keys, 755,000 transactions (1.6 GB) | 7.3 s | 1.0 s | 6.8 s | 3.9 s | | | 385 MB |
 | 2M keys, 1.34M transactions (1.3 GB) | | | | | 18 s | 7.5 s (the backup alone: 1.4 s) | 446 MB |
 
+Later, on 2M accounts (a backup of 1.7 GB) and 639,000 transactions (0.6 GB), with five cores and all files in memory:
+
+| `read` | `read --key` | `export` | `export --until` | `backup create` | `restore` | `restore --until` | A standby's catch-up |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.2 s | 0.2 s | 3.4 s | 6.3 s | 2.3 s (nine cores) | 3.4-5.2 s | 6.5 s, 433 MB | 7.6-9.9 s |
+
+The standby was the slowest for its input, and [came first](standby.md#catching-up).
+
 `read --key` scans its whole time range at 1.5 GB/s, so a day at the peak rate would take two hours. A Bloom filter of
 the keys in each segment would help for idle players only.
 
@@ -67,8 +75,9 @@ the keys in each segment would help for idle players only.
 - A rollback of 200 MB on nodes of 512 MB overflowed the feed with its own chunks of 64 MiB, and the gap then refused every
   repetition. `import` had the same loop. Both now read the nodes' gauges before each chunk, wait until none is above 25%,
   and write a quarter of the lowest limit. Waiting for the archive alone does not tell how large a chunk may be, so only a
-  rollback without the admin's password does that, with 1 MiB. A restore is not paced, and overflowed a retention of 1 MiB;
-  a backup after it makes the feed usable again.
+  rollback without the admin's password does that, with 1 MiB. A restore overflowed a retention of 1 MiB, and is now paced by the
+  nodes, which refuse its records above half of the retention. That needs no password and no chunks. An import writes like any client, and
+  no client's write may wait for the feed, so one without the admin's password can still cause a gap.
 
 ## Catching up
 The worst gap was in the reader. After a bulk load of 1M accounts it advanced by 1 ms in each 30 ms round, took
