@@ -43,8 +43,10 @@ bool HasWriteAfterRestoreState(const KeyTable& table) {
 
 RestoreReply InspectBucket(const BucketState& state) {
   const KeyTable& table = state.table();
+  // A request that is refused after its first token leaves the token time behind.
+  const size_t time_count = table.Find(kTokenTimeKey).type != ValueType::kNone ? 1 : 0;
   RestoreReply reply{RestoreCode::kOk,
-                     table.records().size() == 0 && state.prepared_writes().empty(),
+                     table.records().size() == time_count && state.prepared_writes().empty(),
                      ReadRestoreState(table)};
   // A resumed restore would lock the bucket again, and could not finish beside a client's value.
   if (reply.state && reply.state->stage == RestoreStage::kRecovered &&

@@ -288,15 +288,18 @@ TEST(StandbyScenario, RefusesAnOrdinaryClusterAndAnotherBucketCount) {
 
 TEST(RestoreWithFeedScenario, WaitsForTheReaderInsteadOfCausingAGap) {
   constexpr uint64_t kRetentionBytes = 100'000;
-  Site source(/*seed=*/1);
+  constexpr uint32_t kManyBucketCount = 64;  // So that the first request of some is refused.
+  Site source(/*seed=*/1, kManyBucketCount);
   for (size_t index = 0; index < 200; ++index) {
-    ASSERT_TRUE(
-        source.Execute({MakeSet(FormatAccount(index), std::string(10'000, 'x'))}).is_committed());
+    ASSERT_TRUE(source
+                    .Execute({MakeSet(FormatAccount(index), std::string(10'000, 'x'))},
+                             {.token = History::GetToken(index)})
+                    .is_committed());
   }
   MemoryBackupStorage backups;
   BackupRun(source.cluster, backups).WaitForValues();
 
-  Site target(/*seed=*/2);
+  Site target(/*seed=*/2, kManyBucketCount);
   ASSERT_EQ(SwitchFeed(target.cluster, kRetentionBytes), absl::OkStatus());
   FeedConsumer consumer(target.cluster);
   consumer.Restart();
@@ -316,7 +319,7 @@ TEST(RestoreWithFeedScenario, WaitsForTheReaderInsteadOfCausingAGap) {
   for (const SimProgram* node : target.cluster.nodes()) {
     EXPECT_EQ(node->process->counters().Get("feed_overflows"), 0);
   }
-  EXPECT_EQ(target.ReadValues().size(), 200);
+  EXPECT_EQ(target.ReadValues(), source.ReadValues());
 }
 
 TEST(StandbyScenario, ReportsABucketThatWasRecoveredByForce) {
