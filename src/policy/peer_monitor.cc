@@ -85,6 +85,12 @@ Time PeerMonitor::GetDeadline(const Peer& state) const {
   return std::min(idle_deadline, state.expectation_time + timeout_);
 }
 
+// The ping only shows that the awaited answer is not waiting for a sync.
+Time PeerMonitor::GetSilenceStartTime(const Peer& state) const {
+  return std::clamp(state.expectation_time, state.first_ping_time - tuning_.peer_timeout.min,
+                    state.first_ping_time);
+}
+
 void PeerMonitor::ScheduleCheck(Time deadline) {
   if (deadline >= check_time_) return;
   check_time_ = std::max(deadline, runtime_.GetTime());
@@ -102,12 +108,12 @@ void PeerMonitor::CheckPeers() {
     Peer& state = peers_[peer];
     const bool has_ping = state.first_ping_time != Time::max();
     if (has_ping && !state.is_suspected && own_stall > timeout_ / 2) {
-      state.first_ping_time = now - timeout_ / 2;
+      state.first_ping_time = state.expectation_time = now - timeout_ / 2;
     }
     if (GetDeadline(state) <= now) {
       state.last_ping_time = now;
       if (has_ping && !std::exchange(state.is_suspected, true)) {
-        delegate_.OnSuspicionStart(peer, now - state.first_ping_time);
+        delegate_.OnSuspicionStart(peer, now - GetSilenceStartTime(state));
       } else {
         state.first_ping_time = std::min(state.first_ping_time, now);
         delegate_.SendPing(peer);

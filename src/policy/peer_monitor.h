@@ -69,6 +69,8 @@ class PeerMonitor {
   }
   // Returns when `state` needs a ping or becomes suspected, or Time::max().
   Time GetDeadline(const Peer& state) const;
+  // Requires an unanswered ping.
+  Time GetSilenceStartTime(const Peer& state) const;
   void ScheduleCheck(Time deadline);
   void CheckPeers();
   // Pings the next partner that is not suspected, if the timeout is above its minimum.
