@@ -42,6 +42,15 @@ void PairGraph::CountHostPair(uint64_t host, uint64_t partner_host, int count) {
   if ((counts[partner_host] += count) == 0) counts.erase(partner_host);
 }
 
+void PairGraph::ChangeRoute(const Route& old_route, const Route& new_route) {
+  if (old_route.epoch != 0 && old_route.primary.node == new_route.primary.node &&
+      ListDirections(old_route) == ListDirections(new_route)) {
+    return;
+  }
+  RemoveRoute(old_route);
+  AddRoute(new_route);
+}
+
 void PairGraph::AddRoute(const Route& route) {
   if (route.epoch == 0) return;
   ++vertices_[route.primary.node].primary_count;
@@ -50,7 +59,7 @@ void PairGraph::AddRoute(const Route& route) {
     if (++vertices_[node].copy_count == 1) ++holder_count_;
     BucketSet& buckets = vertices_[node].partners[partner];
     if (buckets.empty()) CountHostPair(vertices_[node].host, vertices_[partner].host, 1);
-    buckets.insert(route.bucket);
+    buckets.insert(std::ranges::lower_bound(buckets, route.bucket), route.bucket);
   }
 }
 
@@ -62,8 +71,9 @@ void PairGraph::RemoveRoute(const Route& route) {
     --copy_count_;
     if (--vertex.copy_count == 0) --holder_count_;
     const auto iterator = vertex.partners.find(partner);
-    iterator->second.erase(route.bucket);
-    if (!iterator->second.empty()) continue;
+    BucketSet& buckets = iterator->second;
+    buckets.erase(std::ranges::lower_bound(buckets, route.bucket));
+    if (!buckets.empty()) continue;
     vertex.partners.erase(iterator);
     CountHostPair(vertex.host, vertices_[partner].host, -1);
   }

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
-#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "protocol/cluster_map.h"
 
@@ -15,7 +14,7 @@ inline bool HasMove(const Route& route) { return route.move_target.node != kNoNo
 
 class PairGraph {
  public:
-  using BucketSet = absl::btree_set<BucketId>;
+  using BucketSet = std::vector<BucketId>;  // In ascending order.
   struct Vertex {
     uint32_t copy_count = 0;
     uint32_t primary_count = 0;
@@ -30,8 +29,7 @@ class PairGraph {
   void AddNodes(size_t node_limit);
   void SetHost(NodeId node, uint64_t host);
   void SetWeight(NodeId node, double weight) { vertices_[node].weight = weight; }
-  void AddRoute(const Route& route);
-  void RemoveRoute(const Route& route);
+  void ChangeRoute(const Route& old_route, const Route& new_route);
 
   bool HasVertex(NodeId node) const { return node < vertices_.size(); }
   const Vertex& GetVertex(NodeId node) const { return vertices_[node]; }
@@ -52,6 +50,8 @@ class PairGraph {
   }
 
  private:
+  void AddRoute(const Route& route);
+  void RemoveRoute(const Route& route);
   // Changes the number of pairs from `host` to `partner_host` by `count`.
   void CountHostPair(uint64_t host, uint64_t partner_host, int count);
 

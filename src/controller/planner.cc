@@ -90,7 +90,7 @@ void Planner::Plan(const ClusterView& view, Time now) {
       if (!view.IsServing(route) || HasMove(route) || route.has_log_only_holder() ||
           view.nodes[route.primary.node].is_demoted || view.NeedsCutLink(route) ||
           view.FindSurvivor(route) != kNoNode) {
-        unsettled_.try_emplace(route.bucket);
+        unsettled_[route.bucket];
       }
     }
   }
@@ -107,10 +107,9 @@ void Planner::Plan(const ClusterView& view, Time now) {
                   options_.partner_count != 0 ? options_.partner_count : kDefaultPartnerCount};
   MeasureTransferLoads(view);
   if (!unsettled_.empty()) is_balanced_ = false;
-  for (auto entry = unsettled_.begin(); entry != unsettled_.end();) {
+  for (const auto& [bucket, progress] : unsettled_) {
     if (!state_.HasRoomForRoute()) return;
-    const bool is_settled = ReconcileBucket(pass, entry->first, entry->second);
-    entry = is_settled ? unsettled_.erase(entry) : std::next(entry);
+    if (ReconcileBucket(pass, bucket, progress)) unsettled_.Erase(bucket);
   }
   const bool have_returns_started = PlanReturns(pass);
   // A role swap in this pass could fence a repaired bucket again before it has served.
@@ -354,6 +353,7 @@ void Planner::AdvanceMove(const Pass& pass, const Route& route, Progress& progre
 
 bool Planner::PlanReturns(const Pass& pass) {
   using Outcome = ReturnPlanner::Outcome;
+  if (returns_.empty()) return true;
   std::vector<uint32_t> move_counts(pass.view.nodes.size());
   for (const auto& [bucket, progress] : unsettled_) {
     const Route& route = state_.map().GetRoute(bucket);
@@ -483,8 +483,7 @@ void Planner::Activate(const Pass& pass, Route route, Progress& progress) {
 }
 
 void Planner::SetRoute(const Route& route) {
-  graph_.RemoveRoute(state_.map().GetRoute(route.bucket));
-  graph_.AddRoute(route);
+  graph_.ChangeRoute(state_.map().GetRoute(route.bucket), route);
   memory_.ChangeRoute(route);
   state_.SetRoute(route);
 }

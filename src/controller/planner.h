@@ -8,6 +8,7 @@
 
 #include "absl/status/status.h"
 #include "common/counters.h"
+#include "controller/bucket_map.h"
 #include "controller/capacity_weights.h"
 #include "controller/cluster_state.h"
 #include "controller/hot_bucket_placer.h"
@@ -98,8 +99,8 @@ class Planner {
   CapacityWeights next_weights_;  // They replace `weights_` at `weight_change_time_`.
   Time weight_change_time_{};
   HotBucketPlacer hot_buckets_;
-  ReturnPlanner returns_{options_.tuning.base_retention};
-  absl::btree_map<BucketId, Progress> unsettled_;
+  ReturnPlanner returns_{state_.map().bucket_count(), options_.tuning.base_retention};
+  BucketMap<Progress> unsettled_{state_.map().bucket_count()};
   absl::btree_map<BucketId, uint32_t> move_timeout_counts_;  // Since the last finished move.
   std::vector<Time> last_copy_times_;         // When each node last finished a copy as the source.
   std::vector<TransferLoad> transfer_loads_;  // By node ID.

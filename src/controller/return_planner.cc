@@ -11,10 +11,12 @@ void ReturnPlanner::AddBucket(const Route& route, Time now) {
 
 void ReturnPlanner::PlanReturns(const ClusterMap& map, const ClusterView& view, Time now,
                                 ActionHandler handler) {
-  absl::erase_if(candidates_,
-                 [&](const auto& entry) { return !map.GetRoute(entry.first).has_base(); });
-  for (auto& [bucket, candidate] : candidates_) {
+  for (const auto& [bucket, candidate] : candidates_) {
     const Route& route = map.GetRoute(bucket);
+    if (!route.has_base()) {
+      candidates_.Erase(bucket);
+      continue;
+    }
     const std::optional<Action> action = ChooseAction(route, candidate, view, now);
     if (!action) continue;
     const Outcome outcome = handler(route, *action);

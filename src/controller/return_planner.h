@@ -6,6 +6,7 @@
 
 #include "absl/container/btree_map.h"
 #include "absl/functional/function_ref.h"
+#include "controller/bucket_map.h"
 #include "controller/cluster_view.h"
 
 namespace pairkv {
@@ -17,7 +18,10 @@ class ReturnPlanner {
   enum class Outcome { kDone, kPostponed, kStopped };
   using ActionHandler = absl::FunctionRef<Outcome(const Route&, Action)>;
 
-  explicit ReturnPlanner(Duration base_retention) : base_retention_(base_retention) {}
+  ReturnPlanner(size_t bucket_count, Duration base_retention)
+      : base_retention_(base_retention), candidates_(bucket_count) {}
+
+  bool empty() const { return candidates_.empty(); }
 
   // `route` has a base. Does nothing if that base is known already.
   void AddBucket(const Route& route, Time now);
@@ -36,7 +40,7 @@ class ReturnPlanner {
                                      const ClusterView& view, Time now) const;
 
   Duration base_retention_;
-  absl::btree_map<BucketId, Candidate> candidates_;
+  BucketMap<Candidate> candidates_;
 };
 
 }  // namespace pairkv
