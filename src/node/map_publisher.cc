@@ -41,12 +41,14 @@ void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& reque
 }
 
 void ClientMapPublisher::OnMapChanged(std::span<const BucketId> changed_buckets) {
-  if (due_session_ids_.empty()) cached_replies_.clear();
   for (const BucketId bucket : changed_buckets) {
     const Route& route = context_.map.GetRoute(bucket);
     if (!context_.map.IsFailingOver(route)) continue;
     failure_version_ = std::max(failure_version_, route.version);
   }
+  // The copies of a failover may overtake its delta, and then each changes one route.
+  if (std::exchange(map_version_, context_.map.version()) == context_.map.version()) return;
+  if (due_session_ids_.empty()) cached_replies_.clear();
   for (const NodeInfo& info : context_.map.nodes()) {
     failure_version_ = std::max(failure_version_, info.version);
   }

@@ -56,6 +56,7 @@ class ClientMapPublisher {
   // The latest version that changed a node or started a failover. Only such a change ends a long
   // poll at once, because after any other the old primary redirects the client.
   MapVersion failure_version_ = 0;
+  MapVersion map_version_ = 0;  // At the last OnMapChanged.
   Timer deadline_timer_;
   Timer send_timer_;
 };

@@ -336,8 +336,7 @@ void CopySender::OnCopyResult(const CopyResult& result) {
   if (is_reported && (result.code == CopyCode::kInstalled ||
                       (result.code == CopyCode::kInstalledLogOnly && copy.base))) {
     copy.phase = Phase::kInstalled;
-    installed_.insert(result.bucket);
-    ReportFinishedCopies();
+    if (!TryReportCopy(result.bucket)) installed_.insert(result.bucket);
   } else if (is_reported && result.code == CopyCode::kNeedsImage) {
     context_.CountEvent("copy_suffixes_refused");
     copy.start.reset();
@@ -357,33 +356,39 @@ void CopySender::OnCopyResult(const CopyResult& result) {
 }
 
 void CopySender::ReportFinishedCopies() {
-  std::vector<BucketId> log_only_buckets;
-  for (auto iterator = installed_.begin(); iterator != installed_.end();) {
-    const BucketId bucket = *iterator;
-    const Copy& copy = copies_.at(bucket);
-    if (copy.marker_position > context_.log.GetDurablePosition() ||
-        (copy.purpose == Purpose::kMove && move_pause_timer_.is_running())) {
-      ++iterator;
-      continue;
-    }
-    if (copy.purpose == Purpose::kMove) {
-      // The new epoch would drop a suffix above kMaxSuffixBytes.
-      if (LogSuffix* suffix = context_.buckets.Find(bucket)->suffix.get();
-          copy.is_backlog && suffix != nullptr) {
-        suffix->TrimEntries(moves_.at(bucket).position);
-      }
-      context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
-    } else if (copy.base) {
-      log_only_buckets.push_back(bucket);
-      context_.agent.ReportSuffixReady(bucket, copy.route.epoch, copy.base->partner,
-                                       copy.base->position);
-    } else {
-      context_.agent.ReportCopyReady(bucket, copy.route.epoch);
-    }
-    copies_.erase(bucket);
-    iterator = installed_.erase(iterator);
+  // The start of an epoch runs its parked requests, which may cancel other copies.
+  for (auto next = installed_.begin(); next != installed_.end();) {
+    const BucketId bucket = *next;
+    TryReportCopy(bucket);
+    next = installed_.upper_bound(bucket);
   }
-  for (const BucketId bucket : log_only_buckets) on_suffix_synced_(*context_.buckets.Find(bucket));
+}
+
+bool CopySender::TryReportCopy(BucketId bucket) {
+  const auto entry = copies_.find(bucket);
+  const Copy& copy = entry->second;
+  if (copy.marker_position > context_.log.GetDurablePosition() ||
+      (copy.purpose == Purpose::kMove && move_pause_timer_.is_running())) {
+    return false;
+  }
+  const bool is_log_only = copy.purpose != Purpose::kMove && copy.base;
+  if (copy.purpose == Purpose::kMove) {
+    // The new epoch would drop a suffix above kMaxSuffixBytes.
+    if (LogSuffix* suffix = context_.buckets.Find(bucket)->suffix.get();
+        copy.is_backlog && suffix != nullptr) {
+      suffix->TrimEntries(moves_.at(bucket).position);
+    }
+    context_.agent.ReportMoveReady(bucket, copy.route.epoch, copy.target);
+  } else if (copy.base) {
+    context_.agent.ReportSuffixReady(bucket, copy.route.epoch, copy.base->partner,
+                                     copy.base->position);
+  } else {
+    context_.agent.ReportCopyReady(bucket, copy.route.epoch);
+  }
+  copies_.erase(entry);
+  installed_.erase(bucket);
+  if (is_log_only) on_suffix_synced_(*context_.buckets.Find(bucket));
+  return true;
 }
 
 }  // namespace pairkv

@@ -94,6 +94,8 @@ class CopySender final : private CopyTransport::Delegate {
   void DropSuffixesOfInstalledImages();
   void ResumeMoveReports();
   void ReportFinishedCopies();
+  // Ends the installed copy of `bucket`. Returns false if it must wait for a sync or a pause.
+  bool TryReportCopy(BucketId bucket);
 
   NodeContext& context_;
   PeerNetwork& peers_;
