@@ -7,9 +7,13 @@
 
 #include <algorithm>
 #include <bitset>
+#include <chrono>
+#include <condition_variable>
 #include <cstddef>
 #include <cstdint>
+#include <mutex>
 #include <span>
+#include <utility>
 
 #include "runtime/thread_pool.h"
 
@@ -22,6 +26,10 @@ class HugePagePrefaulter {
  public:
   // Covers the buffers that one received image allocates in a loop iteration.
   static constexpr size_t kArenaPageCount = 6;
+  // The thread may share its core with the event loop. So it lets a burst of allocations, such as
+  // that of a failover, use this many of the populated pages and end, before it adds another.
+  static constexpr size_t kBurstPageCount = 4;
+  static constexpr std::chrono::milliseconds kBurstDuration{150};
 
   // `arena` may be empty. It is aligned to huge pages, and stays writable.
   explicit HugePagePrefaulter(std::span<char> arena) : arena_(arena) {}
@@ -36,11 +44,38 @@ class HugePagePrefaulter {
     }
     used_pages_[page_index % used_pages_.size()] = true;
     is_submitting_ = true;
-    thread_.Submit([this, page_index] { PopulatePages((page_index + 1) * kHugePageBytes); });
+    SubmitPage(page_index);
     is_submitting_ = false;
   }
 
  private:
+  using Clock = std::chrono::steady_clock;
+
+  void SubmitPage(uintptr_t page_index) {
+    std::unique_lock lock(mutex_);
+    const bool is_sequential = std::exchange(last_page_index_, page_index) + 1 == page_index;
+    lock.unlock();
+    page_changed_.notify_one();
+    const bool has_spare_pages =
+        is_sequential &&
+        page_index * kHugePageBytes - reinterpret_cast<uintptr_t>(arena_.data()) < arena_.size();
+    const auto deadline = Clock::now() + kBurstDuration;
+    thread_.Submit([this, page_index, has_spare_pages, deadline] {
+      if (has_spare_pages) WaitForEndOfBurst(page_index, deadline);
+      PopulatePages((page_index + 1) * kHugePageBytes);
+    });
+  }
+
+  // A longer burst, such as a load or a repair, gets all of its pages in advance.
+  void WaitForEndOfBurst(uintptr_t page_index, Clock::time_point deadline) {
+    std::unique_lock lock(mutex_);
+    const auto is_long_burst = [&] { return last_page_index_ - page_index >= kBurstPageCount; };
+    if (Clock::now() < long_burst_end_time_ ||
+        page_changed_.wait_until(lock, deadline, is_long_burst)) {
+      long_burst_end_time_ = Clock::now() + kBurstDuration / kBurstPageCount;
+    }
+  }
+
   void PopulatePages(uintptr_t address) const {
     size_t offset = address - reinterpret_cast<uintptr_t>(arena_.data());
     if (offset > arena_.size()) {
@@ -60,6 +95,10 @@ class HugePagePrefaulter {
   const std::span<char> arena_;
   std::bitset<size_t{1} << 19U> used_pages_;  // For 1 TiB of addresses; others alias.
   bool is_submitting_ = false;
+  std::mutex mutex_;
+  std::condition_variable page_changed_;
+  uintptr_t last_page_index_ = 0;          // Of the last new page. Guarded by `mutex_`.
+  Clock::time_point long_burst_end_time_;  // Used only by `thread_`.
   ThreadPool thread_{1};
 };
 
