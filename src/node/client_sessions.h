@@ -35,6 +35,7 @@ class ClientSessions final : public Responder,
 
   // Takes over an accepted, open channel of ChannelKind::kClient.
   void Adopt(std::unique_ptr<Channel> channel);
+  void OnPrimaryStarted() { admission_.ExpectLoadShift(context_.runtime.GetTime()); }
   void OnMapChanged(std::span<const BucketId> buckets) { map_publisher_.OnMapChanged(buckets); }
   // Refuses new requests, and calls `on_idle` once the earlier ones have their replies.
   void BeginShutdown(Callback on_idle);

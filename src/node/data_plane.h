@@ -40,7 +40,10 @@ class DataPlane final : private PeerNetwork::Handler,
  private:
   bool OnPeerMessage(NodeId peer, MessageType type, std::string_view payload) override;
   void OnPeerReset(NodeId peer) override;
-  void OnPrimaryStarted(Bucket& bucket) override { transactions_.OnPrimaryStarted(bucket); }
+  void OnPrimaryStarted(Bucket& bucket) override {
+    sessions_.OnPrimaryStarted();
+    transactions_.OnPrimaryStarted(bucket);
+  }
   void OnPrimaryEnded(BucketId bucket) override { transactions_.OnPrimaryEnded(bucket); }
   void OnRequest(const Caller& caller, const Request& request) override;
   void OnUnreachableReport(BucketId bucket, uint64_t session_id) override {

@@ -39,6 +39,10 @@ constexpr double kSurgeSeconds = 0.06;
 constexpr double kSurgeDelayFactor = 2;
 constexpr int kSurgeIntervalWeight = 3;
 constexpr double kSurplusAveragingSeconds = 0.2;
+// For this long after a shift of the load there is no surge, and an overload needs this many
+// intervals. A cut to the earlier rate would make trades late for most of a second.
+constexpr Duration kShiftDuration = std::chrono::milliseconds(400);
+constexpr int kShiftIntervalCount = 20;
 // A congested node starts up to four times as many requests as it can finish, because they arrive
 // in large batches and most of their work comes later.
 constexpr double kMinRetainedShare = 0.25;
@@ -111,7 +115,8 @@ double AdmissionController::ComputeError(double delay_seconds) const {
 
 // A stall of the process leaves a long queue too, but that shrinks within a few intervals.
 bool AdmissionController::DetectOverload(double delay_seconds) {
-  const bool is_surge = surplus_count_ > kSurgeSeconds * sustained_rate_;
+  const bool is_shifting = interval_start_time_ < shift_time_ + kShiftDuration;
+  const bool is_surge = !is_shifting && surplus_count_ > kSurgeSeconds * sustained_rate_;
   if ((is_surge ? kSurgeDelayFactor : 1) * mean_delay_seconds_ <=
           ConvertToSeconds(tuning_.overload_delay) ||
       ComputeError(delay_seconds) <= 0) {
@@ -120,7 +125,8 @@ bool AdmissionController::DetectOverload(double delay_seconds) {
   }
   congestion_.interval_count += is_surge ? kSurgeIntervalWeight : 1;
   congestion_.peak_delay_seconds = std::max(congestion_.peak_delay_seconds, mean_delay_seconds_);
-  return congestion_.interval_count >= kOverloadIntervalCount &&
+  return congestion_.interval_count >=
+             (is_shifting ? kShiftIntervalCount : kOverloadIntervalCount) &&
          mean_delay_seconds_ >= kMinPeakShare * congestion_.peak_delay_seconds;
 }
 

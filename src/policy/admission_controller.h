@@ -50,6 +50,10 @@ class AdmissionController {
     client = {period_, client.GetRequestCount(period_) + 1};
   }
 
+  // The node has become the primary of a bucket. Its requests may now exceed their earlier rate,
+  // and those that have waited for the bucket arrive at once.
+  void ExpectLoadShift(Time now) { shift_time_ = now; }
+
   // The calls per second that each client may start, or 0 if there is no limit.
   uint32_t rate() const { return rate_; }
   // Grows whenever rate() has been computed again.
@@ -98,6 +102,7 @@ class AdmissionController {
   double mean_delay_rate_ = 0;
   double mean_delay_seconds_ = 0;
   double sustained_rate_ = 0;  // The requests per second that the node handles without congestion.
+  Time shift_time_ = Time::min() / 2;  // Of the last ExpectLoadShift.
   Congestion congestion_;
 
   double base_rate_ = 0;  // The integral term of `rate_`. It is 0 if and only if that is.
