@@ -17,7 +17,7 @@ class PeerMonitor {
    public:
     virtual ~Delegate() = default;
     virtual void SendPing(NodeId peer) = 0;
-    // `unanswered_duration` is the age of the first unanswered ping to `peer`.
+    // `unanswered_duration` is the age of the first unanswered message to `peer`.
     virtual void OnSuspicionStart(NodeId peer, Duration unanswered_duration) = 0;
     virtual void OnSuspicionEnd(NodeId peer) = 0;
   };

@@ -27,7 +27,8 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
       monitor_.RecordRoundTrip(1ms);
     });
   }
-  void OnSuspicionStart(NodeId /*peer*/, Duration /*unanswered_duration*/) override {
+  void OnSuspicionStart(NodeId /*peer*/, Duration unanswered_duration) override {
+    unanswered_duration_ = unanswered_duration;
     ++start_count_;
   }
   void OnSuspicionEnd(NodeId /*peer*/) override { ++end_count_; }
@@ -41,6 +42,7 @@ class PeerMonitorTest : public testing::Test, private PeerMonitor::Delegate {
   int ping_count_ = 0;
   int start_count_ = 0;
   int end_count_ = 0;
+  Duration unanswered_duration_{};  // Of the last suspicion.
 };
 
 TEST_F(PeerMonitorTest, BusyLinkCarriesNoPing) {
@@ -69,6 +71,17 @@ TEST_F(PeerMonitorTest, LateAnswerOfARunningPeerIsNoSuspicion) {
   simulation_.RunFor(1s);
   EXPECT_EQ(ping_count_, 1);
   EXPECT_EQ(start_count_, 0);
+}
+
+TEST_F(PeerMonitorTest, SilenceCountsFromTheAwaitedAnswerOrElseFromThePing) {
+  answers_pings_ = false;
+  monitor_.ExpectAnswer(1);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(unanswered_duration_, 2 * tuning_.peer_timeout.min);
+  monitor_.SetPartner(2, true);
+  simulation_.RunFor(1s);
+  EXPECT_EQ(start_count_, 2);
+  EXPECT_EQ(unanswered_duration_, tuning_.peer_timeout.min);
 }
 
 TEST_F(PeerMonitorTest, SuspectsAPeerOnceUntilItsNextMessage) {
