@@ -101,7 +101,10 @@ bool ClientSessions::Session::OnMessage(Channel& channel, MessageType type,
       }
       return !IsBacklogged() &&
              DecodeAndHandle<MapRequest>(payload, [&](const MapRequest& request) {
-               owner_.map_publisher_.AddRequest(id_, request);
+               // Credits and relative deltas came with the same release.
+               owner_.map_publisher_.AddRequest(
+                   id_, request,
+                   channel.AcceptsCredits() ? DeltaFormat::kRelative : DeltaFormat::kAbsolute);
              });
     case MessageType::kUnreachableReport:
       return DecodeAndHandle<UnreachableReport>(payload, [&](const UnreachableReport& report) {

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "protocol/incarnation_tags.h"
-#include "protocol/packed_delta.h"
 
 namespace pairkv {
 namespace {
@@ -14,7 +13,7 @@ constexpr Duration kMaxWait = std::chrono::milliseconds(900);
 constexpr Duration kPlannedChangeWait = std::chrono::milliseconds(200);
 constexpr Duration kDeadlineInterval = std::chrono::milliseconds(100);
 constexpr size_t kMaxCachedReplyCount = 64;
-// About 2 ms of sending. Requests wait for a failover's delta, of which this holds 70 copies.
+// About 2 ms of sending. Requests wait for a failover's delta, of which this holds 150 copies.
 constexpr size_t kMaxBytesPerIteration = size_t{2} << 20U;
 // A system call costs about as much as sending this many bytes.
 constexpr size_t kReplyOverheadBytes = size_t{4} << 10U;
@@ -28,9 +27,11 @@ ClientMapPublisher::ClientMapPublisher(NodeContext& context, SendCallback send)
       deadline_timer_(context.runtime, [this] { MarkDueRequests(); }),
       send_timer_(context.runtime, [this] { SendDueReplies(); }) {}
 
-void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& request) {
+void ClientMapPublisher::AddRequest(uint64_t session_id, const MapRequest& request,
+                                    DeltaFormat format) {
   PendingRequest& pending = requests_[session_id];
   pending.base_version = request.base_version;
+  pending.format = format;
   pending.arrival_time = context_.runtime.GetTime();
   if (pending.due_version) pending.due_version = context_.map.version();
   if (!request.wait_for_change || IsDue(pending)) {
@@ -90,8 +91,8 @@ void ClientMapPublisher::SendDueReplies() {
 }
 
 MapReply& ClientMapPublisher::GetReply(const PendingRequest& request) {
-  const MapVersion base_version = request.base_version;
-  if (const auto cached = cached_replies_.find(base_version);
+  const std::pair key(request.base_version, request.format);
+  if (const auto cached = cached_replies_.find(key);
       cached != cached_replies_.end() &&
       cached->second.reply.version >=
           std::max(request.due_version.value_or(0),
@@ -100,10 +101,11 @@ MapReply& ClientMapPublisher::GetReply(const PendingRequest& request) {
   }
   if (cached_replies_.size() == kMaxCachedReplyCount) cached_replies_.clear();
   context_.CountEvent("map_deltas_encoded");
-  const MapDelta delta = context_.map.BuildDelta(base_version);
-  CachedReply& cached = cached_replies_[base_version];
+  const MapDelta delta = context_.map.BuildDelta(request.base_version);
+  CachedReply& cached = cached_replies_[key];
   cached.incarnation_tags = EncodeIncarnationTags(delta.nodes);
-  return cached.reply = {0, delta.version, PackDelta(delta), cached.incarnation_tags};
+  return cached.reply = {0, delta.version, PackDelta(delta, request.format),
+                         cached.incarnation_tags};
 }
 
 }  // namespace pairkv

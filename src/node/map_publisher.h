@@ -7,9 +7,11 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "protocol/client_messages.h"
+#include "protocol/packed_delta.h"
 #include "replication/node_context.h"
 
 namespace pairkv {
@@ -24,13 +26,14 @@ class ClientMapPublisher {
   ClientMapPublisher(NodeContext& context, SendCallback send);
 
   // Replaces the unanswered request of `session_id`, if there is one.
-  void AddRequest(uint64_t session_id, const MapRequest& request);
+  void AddRequest(uint64_t session_id, const MapRequest& request, DeltaFormat format);
   void CancelRequest(uint64_t session_id) { requests_.erase(session_id); }
   void OnMapChanged(std::span<const BucketId> changed_buckets);
 
  private:
   struct PendingRequest {
     MapVersion base_version = 0;
+    DeltaFormat format{};
     Time arrival_time{};
     std::optional<MapVersion> due_version;  // The map's when the request became due.
   };
@@ -52,7 +55,7 @@ class ClientMapPublisher {
   SendCallback send_;
   std::map<uint64_t, PendingRequest> requests_;  // By session ID.
   std::deque<uint64_t> due_session_ids_;
-  std::map<MapVersion, CachedReply> cached_replies_;  // By base version.
+  std::map<std::pair<MapVersion, DeltaFormat>, CachedReply> cached_replies_;  // By base version.
   // The latest version that changed a node or started a failover. Only such a change ends a long
   // poll at once, because after any other the old primary redirects the client.
   MapVersion failure_version_ = 0;

@@ -153,9 +153,11 @@ void RunMapDeltas(std::string_view input) {
     if (const std::optional<MapDelta> delta = UnpackDelta(part)) map.Apply(*delta);
   }
   const MapDelta expected = map.BuildDelta(0);
-  const std::optional<MapDelta> copy = UnpackDelta(PackDelta(expected));
-  PAIRKV_CHECK(copy && copy->routes == expected.routes && copy->nodes == expected.nodes,
-               "a delta changed when it was packed");
+  for (const DeltaFormat format : {DeltaFormat::kAbsolute, DeltaFormat::kRelative}) {
+    const std::optional<MapDelta> copy = UnpackDelta(PackDelta(expected, format));
+    PAIRKV_CHECK(copy && copy->routes == expected.routes && copy->nodes == expected.nodes,
+                 "a delta changed when it was packed");
+  }
 }
 
 void RunWholeRoutes(std::string_view input) {
@@ -298,7 +300,10 @@ std::vector<FuzzTarget> ListFrameTargets() {
   constexpr auto kRecordControlSeeds = [] { return RecordSeeds("controller", kControl, kControl); };
   return {
       {"map_deltas", RunMapDeltas,
-       [] { return Inputs{PackDelta(TargetCluster().cluster().GetMap().BuildDelta(0))}; }},
+       [] {
+         const MapDelta delta = TargetCluster().cluster().GetMap().BuildDelta(0);
+         return Inputs{PackDelta(delta), PackDelta(delta, DeltaFormat::kRelative)};
+       }},
       {"whole_routes", RunWholeRoutes, GenerateWholeRouteSeeds},
       {"handshake", RunHandshake, GenerateHandshakeSeeds},
       {"client_channel", RunClientChannel, GenerateClientSeeds},

@@ -81,8 +81,22 @@ TEST(PackedDeltaTest, RoundTripsAndSharesPlacements) {
   EXPECT_EQ(EncodeToString(UnpackDelta(packed).value()), EncodeToString(delta));
   EXPECT_LT(packed.size(), EncodeToString(delta).size() / 3);
   EXPECT_FALSE(UnpackDelta(packed.substr(0, packed.size() - 1)));
+  const std::string relative = PackDelta(delta, DeltaFormat::kRelative);
+  EXPECT_EQ(EncodeToString(UnpackDelta(relative).value()), EncodeToString(delta));
+  EXPECT_FALSE(UnpackDelta(relative.substr(0, relative.size() - 1)));
+  EXPECT_FALSE(UnpackDelta(relative + '\0'));
   // One route whose placement index is 0, without any placement.
   EXPECT_FALSE(UnpackDelta(EncodeToString(MapDelta{}, 1U, 0U, 0U, 1U, 1U)));
+}
+
+TEST(PackedDeltaTest, RelativeRouteOfAFailoverTakesTwoBytes) {
+  MapDelta delta{7, 16384, 100'000, 104'096};
+  for (BucketId index = 0; index < 4096; ++index) {
+    delta.routes.push_back({4 * index, 100'001U + index, 2, false, {index % 7, 1}, {7, 1}});
+  }
+  const std::string packed = PackDelta(delta, DeltaFormat::kRelative);
+  EXPECT_EQ(UnpackDelta(packed).value().routes, delta.routes);
+  EXPECT_LT(packed.size(), 2 * delta.routes.size() + 256);
 }
 
 TEST(ClusterMapTest, RoutesOnlyMoveForward) {
