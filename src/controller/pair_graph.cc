@@ -59,7 +59,7 @@ void PairGraph::AddRoute(const Route& route) {
     if (++vertices_[node].copy_count == 1) ++holder_count_;
     BucketSet& buckets = vertices_[node].partners[partner];
     if (buckets.empty()) CountHostPair(vertices_[node].host, vertices_[partner].host, 1);
-    buckets.insert(std::ranges::lower_bound(buckets, route.bucket), route.bucket);
+    buckets.insert(route.bucket);
   }
 }
 
@@ -71,9 +71,8 @@ void PairGraph::RemoveRoute(const Route& route) {
     --copy_count_;
     if (--vertex.copy_count == 0) --holder_count_;
     const auto iterator = vertex.partners.find(partner);
-    BucketSet& buckets = iterator->second;
-    buckets.erase(std::ranges::lower_bound(buckets, route.bucket));
-    if (!buckets.empty()) continue;
+    iterator->second.erase(route.bucket);
+    if (!iterator->second.empty()) continue;
     vertex.partners.erase(iterator);
     CountHostPair(vertex.host, vertices_[partner].host, -1);
   }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/btree_map.h"
+#include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
 #include "protocol/cluster_map.h"
 
@@ -14,7 +15,7 @@ inline bool HasMove(const Route& route) { return route.move_target.node != kNoNo
 
 class PairGraph {
  public:
-  using BucketSet = std::vector<BucketId>;  // In ascending order.
+  using BucketSet = absl::btree_set<BucketId>;
   struct Vertex {
     uint32_t copy_count = 0;
     uint32_t primary_count = 0;
