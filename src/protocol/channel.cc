@@ -20,9 +20,9 @@ constexpr size_t kMaxPreviewFrameCount = 64;
 constexpr size_t kHandlerPrefetchBytes = 192;
 constexpr Duration kHandshakeTimeout = std::chrono::seconds(5);
 constexpr Duration kDeadPeerTimeout = std::chrono::seconds(3);
-// A dialer upgrades after receiving this many frames, so that neither a short connection nor a mass
-// reconnect pays for the upgrade's packets.
-constexpr uint8_t kUpgradeFrameCount = 8;
+// A dialer upgrades after receiving this many frames, so an unused channel costs no further packet.
+// Requests over TCP would saturate the nodes while many clients start.
+constexpr uint8_t kUpgradeFrameCount = 1;
 
 enum Feature : uint64_t {
   kDatagramFeature = 1,
