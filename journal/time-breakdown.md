@@ -192,3 +192,11 @@ off, and 10,585 calls then ended unavailable and 1,869 unknown, against about 10
 - **A hot key takes one client round trip for each versioned trade,** so a slow client delays the bank's queue.
 - **The typical request is at 1.5 to 3 times its limit,** and waits for round trips. A read takes two, where asking the backup in parallel would take one, for more packets.
 - **A zone's loss waits for etcd's election,** and then for a broadcast whose size is the routes times the nodes. Nodes would have to relay it.
+
+## Questions for run C
+
+Runs A and B were limited by starved machines, and 39 machines with more cores each had 0.0006% late trades. Only the full size can answer these:
+
+1. With six-core servers and four-core load machines, does the main job meet 0.01% on 200 nodes, and what causes the rest?
+2. What does the loss of a zone with both leaders cost with etcd's election timeout of 150 ms, and how much of that is the broadcast?
+3. Does one archiver keep up with the feed of 40M accounts at 300,000 ops/s, and what does the feed add to the latency?
