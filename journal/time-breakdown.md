@@ -200,3 +200,10 @@ Runs A and B were limited by starved machines, and 39 machines with more cores e
 1. With six-core servers and four-core load machines, does the main job meet 0.01% on 200 nodes, and what causes the rest?
 2. What does the loss of a zone with both leaders cost with etcd's election timeout of 150 ms, and how much of that is the broadcast?
 3. Does one archiver keep up with the feed of 40M accounts at 300,000 ops/s, and what does the feed add to the latency?
+
+## Questions for 1,008 nodes
+
+The first run had 42 nodes on each machine, a light load, and three faults on nodes without buckets. With 24 on each, and three times the load:
+
+1. Does any call fail, or any bucket stay down, under a fault every 2 s on nodes that hold buckets?
+2. Which step of a zone's loss grows with the cluster?
