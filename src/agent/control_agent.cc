@@ -88,7 +88,9 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
   void AddSuspect(NodeId peer, Duration unanswered_duration) override {
     const NodeInfo* info = map_.FindNode(peer);
     if (info == nullptr) return;
+    const bool is_first = suspects_.empty();
     suspects_[peer] = {info->incarnation, runtime_.GetTime() - unanswered_duration};
+    if (is_first) controller_monitor_.RecordFirstSuspect();
     flush_timer_.Defer();
   }
   void RemoveSuspect(NodeId peer) override {
@@ -212,7 +214,8 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
       HandleAnnouncement(link, message.announcement());
     }
     if (message.is_ping()) {
-      controller_monitor_.RecordPing(std::chrono::milliseconds(message.ping_interval_ms()));
+      controller_monitor_.RecordPing(std::chrono::milliseconds(message.ping_interval_ms()),
+ std::chrono::milliseconds(message.reporter_ping_interval_ms()));
     }
     if (!message.wait_reason().empty()) spdlog::warn("{}", message.wait_reason());
     if (message.has_rejection()) {

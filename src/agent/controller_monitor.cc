@@ -1,5 +1,6 @@
 #include "agent/controller_monitor.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace pairkv {
@@ -16,12 +17,27 @@ void ControllerMonitor::RecordAnnouncement() {
   SetLoss(false);
 }
 
-void ControllerMonitor::RecordPing(Duration interval) {
+void ControllerMonitor::RecordPing(Duration interval, Duration reporter_interval) {
   if (interval == Duration::zero()) return RecordAnnouncement();
   deadline_ = runtime_.GetTime() + interval * 3 / 2;
+  reporter_interval_ = reporter_interval;
+  reporter_start_time_ = runtime_.GetTime();
   is_overdue_ = false;
-  timer_.Start(interval * 3 / 2);
+  timer_.Start(GetDeadline() - runtime_.GetTime());
   SetLoss(false);
+}
+
+void ControllerMonitor::RecordFirstSuspect() {
+  if (!deadline_ || is_overdue_ || reporter_interval_ == Duration::zero()) return;
+  reporter_start_time_ = runtime_.GetTime();
+  timer_.Stop();
+  timer_.Start(std::max(GetDeadline() - runtime_.GetTime(), Duration::zero()));
+}
+
+Time ControllerMonitor::GetDeadline() const {
+  const Time deadline = deadline_.value_or(Time::max());
+  if (reporter_interval_ == Duration::zero() || !delegate_.HasSuspects()) return deadline;
+  return std::min(deadline, reporter_start_time_ + reporter_interval_ * 3 / 2);
 }
 
 void ControllerMonitor::RecordDisconnect() {
@@ -30,8 +46,11 @@ void ControllerMonitor::RecordDisconnect() {
 
 void ControllerMonitor::CheckDeadline() {
   if (!deadline_) return;
-  const Duration delay = runtime_.GetTime() - *deadline_;
-  if (delay < Duration::zero()) return timer_.Start(-delay);
+  const Duration delay = runtime_.GetTime() - GetDeadline();
+  if (delay < Duration::zero()) {
+    is_overdue_ = false;  // The last suspect may have answered.
+    return timer_.Start(-delay);
+  }
   // After a stall of this process, the first check may precede the reading of a ping.
   if (std::exchange(is_overdue_, true) && (delegate_.HasSuspects() || delay >= kIdleLossDelay)) {
     return SetLoss(true);

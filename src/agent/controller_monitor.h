@@ -24,8 +24,11 @@ class ControllerMonitor {
 
   // A controller has become active. It may take any time until its first ping.
   void RecordAnnouncement();
-  // An `interval` of 0 promises no further ping.
-  void RecordPing(Duration interval);
+  // An `interval` of 0 promises no further ping. While the node has suspects, `reporter_interval`
+  // applies too unless it is 0.
+  void RecordPing(Duration interval, Duration reporter_interval);
+  // The node had no suspect, and now has one.
+  void RecordFirstSuspect();
   // The connection to the last controller that announced itself has closed.
   void RecordDisconnect();
 
@@ -33,12 +36,15 @@ class ControllerMonitor {
 
  private:
   void CheckDeadline();
+  Time GetDeadline() const;
   void SetLoss(bool has_lost_controller);
 
   Runtime& runtime_;
   Delegate& delegate_;
   std::optional<Time> deadline_;  // Of the next ping.
-  bool is_overdue_ = false;       // A check has found `deadline_` in the past.
+  bool is_overdue_ = false;       // A check has found the deadline in the past.
+  Duration reporter_interval_{};
+  Time reporter_start_time_{};  // Of the last ping or the first suspect, whichever is later.
   bool has_lost_controller_ = false;
   Timer timer_;
 };

@@ -13,6 +13,9 @@ namespace {
 constexpr int kEvaluationsPerHeartbeat = 5;
 // In a larger cluster the heartbeat interval grows, which bounds the controller's packet rate.
 constexpr size_t kMaxHeartbeatsPerInterval = 200;
+// An evaluation visits every node, and the rate of reports grows with their number too. Each node
+// beyond kMaxHeartbeatsPerInterval adds this to the spacing, about ten times its cost.
+constexpr Duration kEvaluationSpacingPerNode = std::chrono::microseconds(5);
 constexpr int kSingleReportTimeoutFactor = 3;  // Of the failure timeout.
 // A restarted node waits for its partners for this many heartbeat timeouts.
 constexpr int kPartnerWaitFactor = 4;
@@ -97,7 +100,7 @@ void FailureDetector::SetConnected(NodeId node, bool is_connected) {
   // A random phase spreads the heartbeats over the interval.
   health.last_ping_time =
       now_ - Duration(runtime_.GenerateRandom() % tuning_.heartbeat_interval.count());
-  immediate_evaluation_timer_.Defer();
+  RequestEvaluation();
 }
 
 void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
@@ -110,9 +113,10 @@ void FailureDetector::RecordReport(NodeId node, const NodeReport& report) {
     const bool is_new = old == old_suspicions.end() || old->suspect != suspect;
     health.suspicions.push_back(is_new ? Suspicion{node, suspect, now_ - unanswered_duration, now_}
                                        : *old);
-    if (is_new) immediate_evaluation_timer_.Defer();
+    if (is_new) RequestEvaluation();
   }
   std::ranges::sort(health.suspicions, {}, &Suspicion::suspect);
+  if (old_suspicions.empty()) health.reporter_start_time = now_;
   for (const NodeId other : report.nodes_unreachable_by_clients) {
     if (GetDownReason(other).empty()) scores_.RecordClientReport(other, now_);
   }
@@ -159,7 +163,7 @@ void FailureDetector::RecordPong(NodeId node, NodeHealth& health, const NodeRepo
     // This pong may have waited in the network since before the verdict, so another must follow.
     health.return_time = now_;
     health.last_ping_time = now_ - tuning_.heartbeat_timeout;
-    immediate_evaluation_timer_.Defer();
+    RequestEvaluation();
     // A later ping means that the node has reconnected, or that its disk was the reason.
     if (ping_time < health.state_time) {
       spdlog::info("node {} answered {} ms after its verdict", node,
@@ -210,8 +214,23 @@ bool FailureDetector::IsReadyToReturn(const NodeHealth& health) const {
          });
 }
 
+Duration FailureDetector::GetEvaluationSpacing() const {
+  return kEvaluationSpacingPerNode *
+         std::max<int64_t>(std::ssize(nodes_) - int64_t{kMaxHeartbeatsPerInterval}, 0);
+}
+
+void FailureDetector::RequestEvaluation() {
+  const Duration delay = last_evaluation_time_ + GetEvaluationSpacing() - now_;
+  if (delay > Duration::zero()) {
+    immediate_evaluation_timer_.Start(delay);
+  } else {
+    immediate_evaluation_timer_.Defer();
+  }
+}
+
 void FailureDetector::EvaluateNodes() {
   AdvanceClock();
+  runtime_.counters().Increment("controller_evaluations");
   const bool was_suspended = is_eviction_suspended();
   UpdateTimeout(now_ - std::exchange(last_evaluation_time_, now_));
   UpdateMajoritySilence();
@@ -249,6 +268,10 @@ void FailureDetector::EvaluateNodes() {
   const bool have_links_changed =
       reachability_.UpdateCutLinks(now_, timeout_.value(), suspension_end_time_);
   if (scores_.TakeChange() || have_links_changed) delegate_.OnHealthChange();
+  if (const Duration spacing = GetEvaluationSpacing(); spacing > Duration::zero()) {
+    next_evaluation_time_ = std::max(next_evaluation_time_, now_ + spacing);
+    immediate_evaluation_timer_.Stop();
+  }
   evaluation_timer_.Stop();
   evaluation_timer_.Start(next_evaluation_time_ - now_);
 }
@@ -340,7 +363,12 @@ void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_sus
   if (is_suspected || (health.return_time && !health.suspicions.empty()) ||
       scores_.NeedsMoreSamples(node))
     interval = std::min(interval, timeout_.value() / 4);
-  if (now_ - health.last_ping_time < interval && !reachability_.NeedsPing(health, now_)) return;
+  Time due_time = health.last_ping_time + interval;
+  if (!health.suspicions.empty()) {
+    // Most suspicions end sooner, and cost no ping.
+    due_time = std::min(due_time, std::max(health.last_ping_time, health.reporter_start_time) + GetReporterPingInterval());
+  }
+  if (now_ < due_time && !reachability_.NeedsPing(health, now_)) return;
   health.ping_time = health.last_ping_time = now_;
   health.quorum_time = Time::max();
   health.is_process_probed = health.is_process_running = false;

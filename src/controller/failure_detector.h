@@ -77,6 +77,8 @@ class FailureDetector {
   void DescribeHealth(ClusterView& view) const;
   // In which each node that answers gets another ping.
   Duration GetPingInterval() const;
+  // Likewise while the node reports a suspect, so that it notices the loss of this controller soon.
+  Duration GetReporterPingInterval() const { return tuning_.heartbeat_interval; }
   // True while most nodes do not answer, which suggests a fault of this controller's network.
   bool is_eviction_suspended() const { return is_suspended_ || is_majority_silent_; }
 
@@ -93,6 +95,9 @@ class FailureDetector {
                       Time ping_time);
   bool IsReadyToReturn(const NodeHealth& health) const;
   void EvaluateNodes();
+  // Returns the least time between two evaluations.
+  Duration GetEvaluationSpacing() const;
+  void RequestEvaluation();
   // Returns false if the silence of `node` is no evidence about this controller's own network.
   bool IsSampled(NodeId node, const NodeHealth& health) const;
   // Returns the sampled nodes that are up, of which no zone or host has more than half.

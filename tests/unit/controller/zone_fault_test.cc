@@ -89,6 +89,39 @@ TEST(TakeoverTest, StallOfTheControllerOfAHealthyClusterCausesNone) {
   EXPECT_EQ(cluster.GetControllerCounter("controller_takeovers"), 1);
 }
 
+// Each node of this cluster gets a heartbeat only every 300 ms.
+TEST(TakeoverTest, LongerPingIntervalOfALargeClusterDoesNotDelayIt) {
+  constexpr NodeId kNodeCount = 600;
+  ModelCluster cluster(
+      {.node_count = kNodeCount, .bucket_count = 4 * kNodeCount, .partner_count = 8, .zone_count = 3});
+  cluster.controllers[*cluster.FindActiveController()].process->Pause();
+  for (NodeId node = 0; node < kNodeCount; node += 3) cluster.nodes[node]->process.Pause();
+  EXPECT_LT(cluster.RunUntil([&] { return cluster.FindActiveController().has_value(); }), 300ms);
+}
+
+TEST(TakeoverTest, NodesThatKeepASuspectDoNotLoseAWorkingController) {
+  constexpr NodeId kNodeCount = 600;
+  ModelCluster cluster({.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
+  for (const auto& [node, model] : cluster.nodes) {
+    model->agent->AddSuspect((node + 1) % kNodeCount, {});
+  }
+  cluster.simulation.RunFor(1s);
+  EXPECT_EQ(cluster.GetControllerCounter("controller_takeovers"), 1);
+}
+
+TEST(LargeClusterTest, EvaluationRateDoesNotGrowWithTheRateOfReports) {
+  constexpr NodeId kNodeCount = 600;
+  ModelCluster cluster({.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
+  const uint64_t initial_count = cluster.GetControllerCounter("controller_evaluations");
+  for (NodeId node = 0; node < kNodeCount; ++node) {
+    cluster.nodes[node]->agent->AddSuspect((node + 1) % kNodeCount, {});
+    cluster.simulation.RunFor(200us);
+    cluster.nodes[node]->agent->RemoveSuspect((node + 1) % kNodeCount);
+  }
+  // The 120 ms have room for 60 spacings of 2 ms.
+  EXPECT_LE(cluster.GetControllerCounter("controller_evaluations") - initial_count, 61);
+}
+
 TEST(TakeoverTest, KilledControllerIsReplacedWithoutATimeout) {
   ModelCluster cluster;
   cluster.KillController(*cluster.FindActiveController());
