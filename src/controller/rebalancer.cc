@@ -263,9 +263,11 @@ std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
     return std::nullopt;
   }
   std::vector<std::tuple<size_t, size_t, uint64_t, NodeId>> candidates;
+  const std::vector<bool> has_donor = MarkPartnersOfDonors(receiver);
   for (const NodeId node : receivers_) {
+    if (!has_donor[node]) continue;
     const size_t degree = graph_.GetDegree(node);
-    if (degree > 0 && degree < partner_count_ + kPartnerSlack && HasSlot(node)) {
+    if (degree < partner_count_ + kPartnerSlack && HasSlot(node)) {
       candidates.emplace_back(RankPartnerHost(graph_, receiver, node), degree,
                               HashNodes(receiver, node), node);
     }
@@ -277,6 +279,18 @@ std::optional<Move> Rebalancer::FindNewPairMove(NodeId receiver) const {
     if (const std::optional<Move> move = FindCopyMoveFrom(source, receiver)) return move;
   }
   return std::nullopt;
+}
+
+// In a nearly balanced cluster most searches for a new pair fail, and this rules out most nodes.
+std::vector<bool> Rebalancer::MarkPartnersOfDonors(NodeId receiver) const {
+  std::vector<bool> has_donor(view_.nodes.size());
+  for (const NodeId donor : view_.node_ids) {
+    if (!NeedsCopy(receiver, graph_.GetLoad(donor, -1))) continue;
+    for (const auto& [partner, buckets] : graph_.GetVertex(donor).partners) {
+      if (view_.KeepsSeparation(partner, donor, receiver)) has_donor[partner] = true;
+    }
+  }
+  return has_donor;
 }
 
 // Takes a bucket that `source` shares with its most loaded partner.

@@ -49,6 +49,8 @@ class Rebalancer {
   std::optional<Move> FindPruneMove(NodeId node) const;
   std::optional<Move> FindCopyMove(NodeId receiver) const;
   std::optional<Move> FindNewPairMove(NodeId receiver) const;
+  // Returns, for each node ID, whether `receiver` should replace one of that node's partners.
+  std::vector<bool> MarkPartnersOfDonors(NodeId receiver) const;
   std::optional<Move> FindCopyMoveFrom(NodeId source, NodeId receiver) const;
   std::optional<Move> FindRoleSwap(NodeId receiver) const;
   // With `primary`, only considers buckets that have that primary.
