@@ -39,10 +39,17 @@ std::string NodeScores::DescribeSlowness(NodeId node) const {
   const Node& state = nodes_.at(node);
   if (!state.IsSlow()) return "";
   if (!state.HasHighScore()) return "it is slow: clients report that it does not answer them";
+  if (state.slow_delay_kind == DelayKind::kNone) {
+    return fmt::format("it is slow: earlier delays or evictions gave it score {:.1f}", state.score);
+  }
+  // `median_delay_` is that of the heartbeats, and is not comparable with a machine delay.
+  if (state.slow_delay_kind == DelayKind::kPackets) {
+    return fmt::format("it is slow: its machine delayed its packets by {:.1f} ms; score {:.1f}", 1000 * ToSeconds(state.slow_delay), state.score);
+  }
   const Duration delay = std::max(state.slow_delay, state.mean_delay);
   return fmt::format(
       "it is slow: its {} took {:.1f} ms, and the median delay is {:.1f} ms; score {:.1f}",
-      state.is_disk_slow ? "log writes" : "answers", 1000 * ToSeconds(delay),
+      state.slow_delay_kind == DelayKind::kLogWrites ? "log writes" : "answers", 1000 * ToSeconds(delay),
       1000 * ToSeconds(median_delay_), state.score);
 }
 
@@ -92,7 +99,7 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
       log_growth <=
           kMachineBusyLogFactor * tuning_.busy_log_bytes_per_second * ToSeconds(elapsed)) {
     state.slow_delay = state.mean_machine_delay;
-    state.is_disk_slow = false;
+    state.slow_delay_kind = DelayKind::kPackets;
     RaiseScore(node, machine_increment);
   }
   if (previous.time < state.client_report_end_time)
@@ -114,7 +121,7 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
   if (counted_delay <= threshold) return;
   state.slow_delay = state.mean_delay;
-  state.is_disk_slow = 2 * state.mean_sync_age > state.mean_delay;
+  state.slow_delay_kind = 2 * state.mean_sync_age > state.mean_delay ? DelayKind::kLogWrites : DelayKind::kAnswers;
   RaiseScore(node, ComputeIncrement(delay, threshold, elapsed));
 }
 

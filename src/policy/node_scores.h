@@ -36,6 +36,8 @@ struct Heartbeat {
 // is 0 again. The threshold follows the delays of the other nodes, so an overload raises no score.
 class NodeScores {
  public:
+  enum class DelayKind : uint8_t { kNone, kAnswers, kLogWrites, kPackets };
+
   struct Node {
     double score = 0;
     bool is_excluded = false;
@@ -52,7 +54,7 @@ class NodeScores {
     Duration mean_sync_age{};  // The part of `mean_delay` for which its log writes were pending.
     // From the last heartbeat that raised the score. An excluded node may have no delay.
     Duration slow_delay{};
-    bool is_disk_slow = false;
+    DelayKind slow_delay_kind = DelayKind::kNone;
     double requests_per_second = 0;         // Of the last few heartbeats.
     Duration relative_delay{};              // Above the median node's, over several seconds.
     Duration mean_machine_delay{};          // Of the last few reports.
