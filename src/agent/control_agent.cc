@@ -214,8 +214,9 @@ class Agent final : public ControlAgent, private ControllerMonitor::Delegate {
       HandleAnnouncement(link, message.announcement());
     }
     if (message.is_ping()) {
-      controller_monitor_.RecordPing(std::chrono::milliseconds(message.ping_interval_ms()),
- std::chrono::milliseconds(message.reporter_ping_interval_ms()));
+      controller_monitor_.RecordPing(
+          std::chrono::milliseconds(message.ping_interval_ms()),
+          std::chrono::milliseconds(message.reporter_ping_interval_ms()));
     }
     if (!message.wait_reason().empty()) spdlog::warn("{}", message.wait_reason());
     if (message.has_rejection()) {

@@ -1,7 +1,8 @@
 // A route names two to four members in up to nine fields. Its *shape* is the route without its
 // numbers, and with each member replaced by the ordinal of its first occurrence. A delta has few
-// shapes. The format is a MapDelta whose routes are the shapes, the distinct members, and one
-// string of numbers: for each route its shape, bucket, version, epoch, members and base.
+// shapes. The format is a MapDelta whose routes are the shapes, the distinct members in the order
+// of their first use, the route count, and a bit stream: for each route its shape, bucket, version,
+// epoch, members and base.
 #include "agent/packed_routes.h"
 
 #include <algorithm>
@@ -11,11 +12,19 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "agent/bit_stream.h"
 
 namespace pairkv {
 namespace {
 
 constexpr size_t kMemberFieldCount = 9;
+// The usual widths in bits of a difference between buckets, epochs and the versions of two plans,
+// and of a log index.
+constexpr int kBucketWidth = 1;
+constexpr int kEpochWidth = 1;
+constexpr int kVersionWidth = 10;
+constexpr int kLogIndexWidth = 12;
+constexpr size_t kMinRouteBits = 4;
 using RouteMembers = absl::InlinedVector<Member, kMemberFieldCount>;
 
 // Assigns `convert(member)` to each member field of `route` that is set.
@@ -29,40 +38,26 @@ void ConvertMembers(Route& route, const auto& convert) {
   route.move_source = move_source.node;
 }
 
-// The routes of one plan have consecutive versions. The difference wraps around.
-uint64_t EncodeDifference(uint64_t value, uint64_t previous) {
-  const uint64_t difference = value - previous;
-  return (difference << 1U) ^ (0 - (difference >> 63U));
+// Takes one bit if `value` is `expected`, and few if it is near. The difference wraps around.
+void WriteDifference(BitWriter& writer, uint64_t value, uint64_t expected, int base_width = 0) {
+  const uint64_t difference = value - expected;
+  writer.WriteBits(difference == 0 ? 0 : 1, 1);
+  if (difference == 0) return;
+  writer.WriteNumber(((difference << 1U) ^ (0 - (difference >> 63U))) - 1, base_width);
 }
 
-uint64_t DecodeDifference(uint64_t number, uint64_t previous) {
-  return previous + ((number >> 1U) ^ (0 - (number & 1U)));
+template <typename T>
+T ReadDifference(BitReader& reader, uint64_t expected, int base_width = 0) {
+  const uint64_t number = reader.ReadBits(1) == 0 ? 0 : reader.ReadNumber(base_width) + 1;
+  return static_cast<T>(expected + ((number >> 1U) ^ (0 - (number & 1U))));
 }
 
-class NumberReader {
- public:
-  explicit NumberReader(std::string_view numbers) : numbers_(numbers) {}
-
-  bool has_more() const { return is_valid_ && !numbers_.empty(); }
-  bool is_valid() const { return is_valid_; }
-  void Invalidate() { is_valid_ = false; }
-
-  uint64_t ReadNumber() {
-    uint64_t number = 0;
-    is_valid_ = is_valid_ && numbers_.Read(number);
-    return number;
-  }
-  template <typename T>
-  T ReadElement(const std::vector<T>& elements) {
-    const uint64_t index = ReadNumber();
-    is_valid_ &= index < elements.size();
-    return is_valid_ ? elements[index] : T{};
-  }
-
- private:
-  Decoder numbers_;
-  bool is_valid_ = true;
-};
+template <typename T>
+T GetElement(const std::vector<T>& elements, uint64_t index, BitReader& reader) {
+  if (index < elements.size()) return elements[index];
+  reader.Invalidate();
+  return T{};
+}
 
 }  // namespace
 
@@ -70,8 +65,7 @@ std::string PackWholeRoutes(const MapDelta& delta) {
   MapDelta header{delta.cluster_id, delta.bucket_count, delta.base_version, delta.version,
                   delta.nodes};
   std::vector<Member> members;
-  ByteBuffer numbers;  // As a vector they would exceed the decoder's limit on elements.
-  Encoder encoder(numbers);
+  BitWriter writer;
   absl::flat_hash_map<std::string, size_t> shape_indexes;
   absl::flat_hash_map<std::pair<NodeId, Incarnation>, size_t> member_indexes;
   ByteBuffer key;
@@ -98,53 +92,70 @@ std::string PackWholeRoutes(const MapDelta& delta) {
         shape_indexes.try_emplace(absl::string_view(key.data(), key.size()), header.routes.size());
     key.Consume(key.size());
     if (is_new_shape) header.routes.push_back(shape);
-    encoder.Write(shape_entry->second, EncodeDifference(route.bucket, previous.bucket),
-                  EncodeDifference(route.version, previous.version), route.epoch);
+    writer.WriteNumber(shape_entry->second, 0);
+    // The routes of one plan have consecutive versions.
+    WriteDifference(writer, route.bucket, previous.bucket + 1, kBucketWidth);
+    WriteDifference(writer, route.version, previous.version + 1, kVersionWidth);
+    WriteDifference(writer, route.epoch, previous.epoch, kEpochWidth);
     for (const Member& member : route_members) {
       const auto [entry, is_new] =
           member_indexes.try_emplace({member.node, member.incarnation}, members.size());
+      writer.WriteBits(entry->second, GetBitWidth(members.size()));
       if (is_new) members.push_back(member);
-      encoder.Write(entry->second);
     }
     if (shape.has_base()) {
       const Base& base = route.base;
-      encoder.Write(base.position.marker_epoch, base.position.index, base.first_epoch);
+      WriteDifference(writer, base.position.marker_epoch, route.epoch - 1);
+      writer.WriteNumber(base.position.index, kLogIndexWidth);
+      WriteDifference(writer, base.first_epoch, route.epoch);
     }
     previous = route;
   }
-  return EncodeToString(header, members, numbers.view());
+  return EncodeToString(header, members, delta.routes.size(), std::move(writer).TakeBytes());
 }
 
 std::optional<MapDelta> UnpackWholeRoutes(std::string_view input) {
   MapDelta delta;
   std::vector<Member> members;
-  std::string_view numbers;
-  if (!Decode(input, delta, members, numbers)) return std::nullopt;
+  size_t route_count = 0;
+  std::string_view bits;
+  if (!Decode(input, delta, members, route_count, bits) ||
+      route_count > std::min(kMaxBucketCount, 8 * bits.size() / kMinRouteBits)) {
+    return std::nullopt;
+  }
   const std::vector<Route> shapes = std::exchange(delta.routes, {});
-  NumberReader reader(numbers);
+  delta.routes.reserve(route_count);
+  BitReader reader(bits);
+  size_t used_member_count = 0;
+  const auto read_member = [&] {
+    const uint64_t index = reader.ReadBits(GetBitWidth(used_member_count));
+    if (index > used_member_count) reader.Invalidate();
+    if (index == used_member_count) ++used_member_count;
+    return GetElement(members, index, reader);
+  };
   Route previous;
-  while (reader.has_more()) {
-    Route route = reader.ReadElement(shapes);
+  while (reader.is_valid() && delta.routes.size() < route_count) {
+    Route route = GetElement(shapes, reader.ReadNumber(0), reader);
     const bool has_base = route.has_base();
-    route.bucket = static_cast<BucketId>(DecodeDifference(reader.ReadNumber(), previous.bucket));
-    route.version = DecodeDifference(reader.ReadNumber(), previous.version);
-    route.epoch = static_cast<Epoch>(reader.ReadNumber());
+    route.bucket = ReadDifference<BucketId>(reader, previous.bucket + 1, kBucketWidth);
+    route.version = ReadDifference<MapVersion>(reader, previous.version + 1, kVersionWidth);
+    route.epoch = ReadDifference<Epoch>(reader, previous.epoch, kEpochWidth);
     RouteMembers route_members;
     ConvertMembers(route, [&](const Member& placeholder) {
       const size_t ordinal = placeholder.node;
-      if (ordinal == route_members.size()) route_members.push_back(reader.ReadElement(members));
+      if (ordinal == route_members.size()) route_members.push_back(read_member());
       if (ordinal < route_members.size()) return route_members[ordinal];
       reader.Invalidate();
       return Member{};
     });
     if (has_base) {
-      route.base.position.marker_epoch = static_cast<Epoch>(reader.ReadNumber());
-      route.base.position.index = reader.ReadNumber();
-      route.base.first_epoch = static_cast<Epoch>(reader.ReadNumber());
+      route.base.position.marker_epoch = ReadDifference<Epoch>(reader, route.epoch - 1);
+      route.base.position.index = reader.ReadNumber(kLogIndexWidth);
+      route.base.first_epoch = ReadDifference<Epoch>(reader, route.epoch);
     }
     delta.routes.push_back(previous = route);
   }
-  return reader.is_valid() ? std::optional(std::move(delta)) : std::nullopt;
+  return reader.IsComplete() ? std::optional(std::move(delta)) : std::nullopt;
 }
 
 }  // namespace pairkv

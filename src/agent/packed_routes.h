@@ -11,7 +11,7 @@
 
 namespace pairkv {
 
-// Takes about 8 bytes for each route of a failover, whatever the number of nodes.
+// Takes 2 to 5 bytes for each route of a failover. `delta` has at most kMaxBucketCount routes.
 std::string PackWholeRoutes(const MapDelta& delta);
 // Returns nullopt if `input` is malformed. ClusterMap::Apply validates the content.
 std::optional<MapDelta> UnpackWholeRoutes(std::string_view input);

@@ -366,7 +366,8 @@ void FailureDetector::SendPingIfDue(NodeId node, NodeHealth& health, bool is_sus
   Time due_time = health.last_ping_time + interval;
   if (!health.suspicions.empty()) {
     // Most suspicions end sooner, and cost no ping.
-    due_time = std::min(due_time, std::max(health.last_ping_time, health.reporter_start_time) + GetReporterPingInterval());
+    due_time = std::min(due_time, std::max(health.last_ping_time, health.reporter_start_time) +
+                                      GetReporterPingInterval());
   }
   if (now_ < due_time && !reachability_.NeedsPing(health, now_)) return;
   health.ping_time = health.last_ping_time = now_;

@@ -192,7 +192,8 @@ void Membership::SendPing(NodeId node) {
   control::FromController message;
   message.set_is_ping(true);
   message.set_ping_interval_ms(static_cast<uint32_t>(ToMilliseconds(detector_.GetPingInterval())));
-  if (const Duration interval = detector_.GetReporterPingInterval(); interval < detector_.GetPingInterval()) {
+  if (const Duration interval = detector_.GetReporterPingInterval();
+      interval < detector_.GetPingInterval()) {
     message.set_reporter_ping_interval_ms(static_cast<uint32_t>(ToMilliseconds(interval)));
   }
   if (const auto limits = growth_limits_.find(node); limits != growth_limits_.end()) {

@@ -45,7 +45,7 @@ struct NodeHealth {
   Time copy_queue_time{};
   bool has_disk_failed = false;
   std::vector<Suspicion> suspicions;  // Its own, of other nodes, ordered by suspect.
-  Time reporter_start_time{};  // When `suspicions` last stopped being empty.
+  Time reporter_start_time{};         // When `suspicions` last stopped being empty.
 
   bool is_up() const { return down_reason.empty(); }
   Duration GetUnansweredDuration(Time now) const {

@@ -44,13 +44,14 @@ std::string NodeScores::DescribeSlowness(NodeId node) const {
   }
   // `median_delay_` is that of the heartbeats, and is not comparable with a machine delay.
   if (state.slow_delay_kind == DelayKind::kPackets) {
-    return fmt::format("it is slow: its machine delayed its packets by {:.1f} ms; score {:.1f}", 1000 * ToSeconds(state.slow_delay), state.score);
+    return fmt::format("it is slow: its machine delayed its packets by {:.1f} ms; score {:.1f}",
+                       1000 * ToSeconds(state.slow_delay), state.score);
   }
   const Duration delay = std::max(state.slow_delay, state.mean_delay);
   return fmt::format(
       "it is slow: its {} took {:.1f} ms, and the median delay is {:.1f} ms; score {:.1f}",
-      state.slow_delay_kind == DelayKind::kLogWrites ? "log writes" : "answers", 1000 * ToSeconds(delay),
-      1000 * ToSeconds(median_delay_), state.score);
+      state.slow_delay_kind == DelayKind::kLogWrites ? "log writes" : "answers",
+      1000 * ToSeconds(delay), 1000 * ToSeconds(median_delay_), state.score);
 }
 
 Duration NodeScores::GetThreshold(const Node& state) const {
@@ -121,7 +122,8 @@ void NodeScores::RecordHeartbeat(NodeId node, const Heartbeat& heartbeat, bool i
       (counted_delay - median_delay_ - state.relative_delay) / kRelativeDelaySampleCount;
   if (counted_delay <= threshold) return;
   state.slow_delay = state.mean_delay;
-  state.slow_delay_kind = 2 * state.mean_sync_age > state.mean_delay ? DelayKind::kLogWrites : DelayKind::kAnswers;
+  state.slow_delay_kind =
+      2 * state.mean_sync_age > state.mean_delay ? DelayKind::kLogWrites : DelayKind::kAnswers;
   RaiseScore(node, ComputeIncrement(delay, threshold, elapsed));
 }
 

@@ -4,6 +4,8 @@
 
 #include <random>
 
+#include "agent/bit_stream.h"
+
 namespace pairkv {
 namespace {
 
@@ -26,12 +28,12 @@ MapDelta MakeFailoverDelta(NodeId node_count) {
   return delta;
 }
 
-TEST(PackedRoutesTest, FailoverTakesAThirdOfItsBytesInAClusterOfAnySize) {
+TEST(PackedRoutesTest, FailoverTakesASixthOfItsBytesInAClusterOfAnySize) {
   for (const NodeId node_count : {8, 200, 1000}) {
     const MapDelta delta = MakeFailoverDelta(node_count);
     const std::string packed = PackWholeRoutes(delta);
     EXPECT_EQ(EncodeToString(UnpackWholeRoutes(packed).value()), EncodeToString(delta));
-    EXPECT_LT(packed.size(), EncodeToString(delta).size() / 3) << node_count << " nodes";
+    EXPECT_LT(packed.size(), EncodeToString(delta).size() / 6) << node_count << " nodes";
   }
 }
 
@@ -68,16 +70,55 @@ TEST(PackedRoutesTest, LargestMapRoundTrips) {
 }
 
 TEST(PackedRoutesTest, MalformedInputIsRefused) {
-  const std::vector<Member> members{{5, 1}};
-  const auto unpack = [&](NodeId ordinal, const std::vector<uint64_t>& numbers) {
+  const std::vector<Member> members{{5, 1}, {6, 1}};
+  // Each route is its shape in unary, three differences of 0, and its member index, of 0 to 2 bits.
+  const auto unpack = [&](NodeId ordinal, size_t route_count, std::string_view bits) {
     const MapDelta shapes{.routes = {{.primary = {ordinal, 0}}}};
-    return UnpackWholeRoutes(EncodeToString(shapes, members, numbers));
+    BitWriter writer;
+    for (const char bit : bits) {
+      if (bit != ' ') writer.WriteBits(bit == '1' ? 1 : 0, 1);
+    }
+    return UnpackWholeRoutes(
+        EncodeToString(shapes, members, route_count, std::move(writer).TakeBytes()));
   };
-  EXPECT_EQ(unpack(0, {0, 2, 2, 1, 0}).value().routes.at(0).primary, members[0]);
-  EXPECT_FALSE(unpack(0, {1, 2, 2, 1, 0})) << "shape index";
-  EXPECT_FALSE(unpack(0, {0, 2, 2, 1, 1})) << "member index";
-  EXPECT_FALSE(unpack(0, {0, 2, 2, 1})) << "missing number";
-  EXPECT_FALSE(unpack(1, {0, 2, 2, 1, 0})) << "ordinal";
+  EXPECT_EQ(unpack(0, 1, "1000").value().routes.at(0).primary, members[0]);
+  EXPECT_EQ(unpack(0, 3, "1000 10001 100010").value().routes.at(2).primary, members[1]);
+  EXPECT_FALSE(unpack(0, 1, "01000")) << "shape index";
+  EXPECT_FALSE(unpack(0, 3, "1000 10001 100001")) << "member index";
+  EXPECT_FALSE(unpack(0, 3, "1000 10001 100011")) << "skipped member";
+  EXPECT_FALSE(unpack(0, 2, "1000 1000")) << "missing number";
+  EXPECT_FALSE(unpack(0, 1, "1000 1")) << "padding";
+  EXPECT_FALSE(unpack(0, 1, "1000 0000 0")) << "unread byte";
+  EXPECT_FALSE(unpack(0, size_t{1} << 60U, "1000")) << "route count";
+  EXPECT_FALSE(unpack(1, 1, "1000")) << "ordinal";
+}
+
+TEST(BitStreamTest, NumbersOfEveryWidthRoundTrip) {
+  std::vector<uint64_t> values{0, UINT64_MAX};
+  for (int shift = 0; shift < 64; ++shift) {
+    values.insert(values.end(), {uint64_t{1} << shift, (uint64_t{1} << shift) - 1});
+  }
+  for (const int base_width : {0, 1, 12, 33, 63}) {
+    BitWriter writer;
+    for (const uint64_t value : values) {
+      writer.WriteNumber(value, base_width);
+      writer.WriteBits(value, GetBitWidth(value));
+    }
+    const std::string bytes = std::move(writer).TakeBytes();
+    BitReader reader(bytes);
+    for (const uint64_t value : values) {
+      ASSERT_EQ(reader.ReadNumber(base_width), value) << "base_width " << base_width;
+      ASSERT_EQ(reader.ReadBits(GetBitWidth(value)), value);
+    }
+    EXPECT_TRUE(reader.IsComplete());
+  }
+}
+
+TEST(BitStreamTest, NumberAbove64BitsIsRefused) {
+  const std::string bytes = std::string(8, '\0') + std::string(16, '\xff');
+  BitReader reader(bytes);
+  reader.ReadNumber(1);
+  EXPECT_FALSE(reader.is_valid());
 }
 
 }  // namespace

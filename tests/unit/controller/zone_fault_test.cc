@@ -92,8 +92,10 @@ TEST(TakeoverTest, StallOfTheControllerOfAHealthyClusterCausesNone) {
 // Each node of this cluster gets a heartbeat only every 300 ms.
 TEST(TakeoverTest, LongerPingIntervalOfALargeClusterDoesNotDelayIt) {
   constexpr NodeId kNodeCount = 600;
-  ModelCluster cluster(
-      {.node_count = kNodeCount, .bucket_count = 4 * kNodeCount, .partner_count = 8, .zone_count = 3});
+  ModelCluster cluster({.node_count = kNodeCount,
+                        .bucket_count = 4 * kNodeCount,
+                        .partner_count = 8,
+                        .zone_count = 3});
   cluster.controllers[*cluster.FindActiveController()].process->Pause();
   for (NodeId node = 0; node < kNodeCount; node += 3) cluster.nodes[node]->process.Pause();
   EXPECT_LT(cluster.RunUntil([&] { return cluster.FindActiveController().has_value(); }), 300ms);
@@ -101,7 +103,8 @@ TEST(TakeoverTest, LongerPingIntervalOfALargeClusterDoesNotDelayIt) {
 
 TEST(TakeoverTest, NodesThatKeepASuspectDoNotLoseAWorkingController) {
   constexpr NodeId kNodeCount = 600;
-  ModelCluster cluster({.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
+  ModelCluster cluster(
+      {.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
   for (const auto& [node, model] : cluster.nodes) {
     model->agent->AddSuspect((node + 1) % kNodeCount, {});
   }
@@ -111,7 +114,8 @@ TEST(TakeoverTest, NodesThatKeepASuspectDoNotLoseAWorkingController) {
 
 TEST(LargeClusterTest, EvaluationRateDoesNotGrowWithTheRateOfReports) {
   constexpr NodeId kNodeCount = 600;
-  ModelCluster cluster({.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
+  ModelCluster cluster(
+      {.node_count = kNodeCount, .bucket_count = kNodeCount, .monitors_peers = false});
   const uint64_t initial_count = cluster.GetControllerCounter("controller_evaluations");
   for (NodeId node = 0; node < kNodeCount; ++node) {
     cluster.nodes[node]->agent->AddSuspect((node + 1) % kNodeCount, {});
