@@ -77,16 +77,14 @@ void Prefetcher::Finish() {
 
   PrefetchBucketParts();
   PrefetchTransactions();
-  PrefetchSlots();
 
-  PrefetchRecords();
-  // These two name their keys two steps later than a frame does.
+  // These two name their keys only now. The keys of frames wait for them, because each later step
+  // stalls for one page walk however many keys it has.
   PrefetchHomeOperations();
   PrefetchPreparedEntries();
 
-  PrefetchValues();
-  if (key_lookups_.empty()) return;
-  PrefetchSlots();
+  HashKeys();
+  PrefetchSlotsAndResultLogs();
 
   PrefetchRecords();
 
@@ -258,7 +256,7 @@ void Prefetcher::PrefetchBucketParts() {
     if ((parts & kLocks) != 0) PrefetchFirstNode(state.locks());
     if ((parts & kPreparedWrites) != 0) PrefetchFirstNode(state.prepared_writes());
     if ((parts & (kPreparedWrites | kOutcomes)) != 0) PrefetchFirstNode(state.outcomes());
-    if ((parts & kResultLog) != 0) state.results().PrefetchEnd();
+    if ((parts & kResultLog) != 0) result_logs_.push_back(&state.results());
     if (parts <= kLocks || state.change_log() == nullptr) continue;
     PrefetchObject(&state.change_log()->header);
     // A write and a resolve add a record. A prepare has both parts.
@@ -284,13 +282,22 @@ void Prefetcher::PrefetchPreparedEntries() {
   prepared_lookups_.clear();
 }
 
-void Prefetcher::PrefetchSlots() {
+void Prefetcher::HashKeys() {
   for (KeyLookup& lookup : key_lookups_) {
     const Bucket* bucket = buckets_.Find(lookup.bucket);
     if (bucket == nullptr) continue;
     lookup.records = &bucket->state.table().records();
     lookup.hash = lookup.records->HashKey(lookup.key);
-    lookup.records->PrefetchSlot(lookup.hash);
+  }
+}
+
+// A prefetch that misses the TLB retires only after its page walk. Walks overlap only if few
+// instructions separate them.
+void Prefetcher::PrefetchSlotsAndResultLogs() {
+  for (const ResultLog* log : result_logs_) log->PrefetchEnd();
+  result_logs_.clear();
+  for (const KeyLookup& lookup : key_lookups_) {
+    if (lookup.records != nullptr) lookup.records->PrefetchSlot(lookup.hash);
   }
 }
 

@@ -72,7 +72,8 @@ class Prefetcher final : public FramePreviewer {
   void PrefetchTransactions() const;
   void PrefetchHomeOperations();
   void PrefetchPreparedEntries();
-  void PrefetchSlots();
+  void HashKeys();
+  void PrefetchSlotsAndResultLogs();
   void PrefetchRecords();
   void PrefetchValues();
 
@@ -82,6 +83,7 @@ class Prefetcher final : public FramePreviewer {
   std::vector<BucketLookup> bucket_lookups_;
   std::vector<KeyLookup> key_lookups_;
   std::vector<const Record*> records_;
+  std::vector<const ResultLog*> result_logs_;
   std::vector<const ChangeLog*> change_logs_;
   std::vector<uint64_t> voted_rounds_;  // By AttemptId::sequence.
   std::vector<const Attempt*> voted_attempts_;
