@@ -9,6 +9,7 @@ namespace {
 // Bounds the copy that one flush makes of a backlog.
 constexpr size_t kMaxRecordBytes = size_t{512} << 10U;
 constexpr size_t kMaxIdleCapacityBytes = 2048;
+constexpr size_t kMaxPeerIdleCapacityBytes = size_t{16} << 10U;
 // After more losses without a delivered datagram, the path is blocked. One lost datagram can count
 // twice: by the timer, and by the remote repair request.
 constexpr int kMaxConsecutiveLossCount = 2;
@@ -375,7 +376,8 @@ void HybridStream::CompleteSegment(const SegmentHeader& header, Time now) {
 
 void HybridStream::DiscardUnacknowledged(size_t byte_count) {
   unacknowledged_.Consume(byte_count);
-  if (unacknowledged_.empty()) unacknowledged_.Reset(kMaxIdleCapacityBytes);
+  if (!unacknowledged_.empty()) return;
+  unacknowledged_.Reset(is_between_nodes_ ? kMaxPeerIdleCapacityBytes : kMaxIdleCapacityBytes);
 }
 
 }  // namespace pairkv
