@@ -28,6 +28,8 @@ RUN_SECONDS = 2
 RANDOM_KEY = "key:__rand_int__"
 EXPIRING_KEY = "key:expiring:__rand_int__"
 MEDIUM_KEY = "key:medium:__rand_int__"
+COUNTER_KEY = "key:counter:__rand_int__"
+COUNTER_SCRIPT = "for _, key in ipairs(KEYS) do redis.call('INCR', key) end return #KEYS"
 KEY_COUNT = 100_000
 VALUE = "v" * 100
 HASH_KEY = "key:hash"
@@ -113,6 +115,10 @@ def build_get_or_set(read_share: float, generator: random.Random, index: int) ->
     if generator.random() < read_share:
         return f"GET {format_key(index)}\r\n"
     return f"SET {format_key(index)} {VALUE}\r\n"
+
+
+def build_get_or_ttl(_generator: random.Random, index: int) -> str:
+    return f"{'GET' if index % 500 else 'TTL'} {format_key(index % KEY_COUNT)}\r\n"
 
 
 def draw_wallets(generator: random.Random) -> list[str]:
@@ -294,12 +300,19 @@ BENCHMARK_OPTIONS = {
     "ttl, 50 x 16": build_options(50, 16, "TTL", EXPIRING_KEY),
     "set of 100 KB, 16 x 1": build_options(16, 1, "-r", "256", "SET", MEDIUM_KEY, "v" * 100_000),
     "get of 100 KB, 16 x 1": build_options(16, 1, "-r", "256", "GET", MEDIUM_KEY),
+    **{
+        f"eval of {count} keys, {clients} x {depth}": build_options(
+            clients, depth, "EVAL", COUNTER_SCRIPT, str(count), *[COUNTER_KEY] * count
+        )
+        for count, clients, depth in ((1, 50, 1), (1, 4, 64), (10, 50, 1))
+    },
     "dbsize, 1 x 1": build_options(1, 1, "DBSIZE"),
 }
 RANDOM_WRITER = BENCHMARK_OPTIONS["set, 50 x 1"]
 WORKLOADS: dict[str, Callable[[str], float]] = {
     "bulk load": partial(run_pipes, partial(build_get_or_set, 0.0), 1, KEY_COUNT),
     "mixed pipe": partial(run_pipes, partial(build_get_or_set, 0.5), 1, 10_000),
+    "get pipe with ttls": partial(run_pipes, build_get_or_ttl, 1, 2 * KEY_COUNT),
     "set pipe, tokens": partial(run_pipes, build_token_set, 1, 10_000),
     "multi pipe, 1": partial(run_pipes, partial(build_transfer, 0.0), 1, 2_000),
     "multi pipe, 1, tokens": partial(run_pipes, build_token_transfer, 1, 2_000),
