@@ -33,15 +33,9 @@ class HashValue {
   }
 
   void Put(std::string_view field, std::string_view value) {
-    const auto iterator = fields_.lower_bound(field);
-    if (iterator == fields_.end() || iterator->first != field) {
-      fields_.try_emplace(iterator, std::string(field), value);
-    } else {
-      std::string& stored = iterator->second;
-      SubtractField(field, stored);
-      // A shorter value would keep memory that no count includes.
-      stored.size() == value.size() ? stored.assign(value) : stored = std::string(value);
-    }
+    const auto [iterator, is_new] = fields_.try_emplace(std::string(field));
+    if (!is_new) SubtractField(field, iterator->second);
+    iterator->second = std::string(value);
     AddField(field, value);
   }
 

@@ -105,8 +105,7 @@ void StagedKey::Replace(const RecordView& view) {
 }
 
 void StagedKey::StageField(std::string_view field, std::optional<std::string_view> value) {
-  const auto [iterator, is_first_change] = GetChanges().fields.try_emplace(field);
-  if (const auto previous = is_first_change ? view_.FindField(field) : iterator->second) {
+  if (const std::optional<std::string_view> previous = FindField(field)) {
     value_bytes_ -= HashValue::ComputeFieldBytes(field, *previous);
     --field_count_;
   }
@@ -114,7 +113,7 @@ void StagedKey::StageField(std::string_view field, std::optional<std::string_vie
     value_bytes_ += HashValue::ComputeFieldBytes(field, *value);
     ++field_count_;
   }
-  iterator->second = value;
+  GetChanges().fields[field] = value;
 }
 
 }  // namespace pairkv
