@@ -133,8 +133,7 @@ bool CoordinatedCommit::MayOwnLock(const ConflictBody& owner) const {
 // Contenders that share a home wait in its queue instead of aborting each other. Of two queues that
 // conflict, the one with the lower bucket remains. See journal/overlapping-writes.md.
 bool CoordinatedCommit::TryFollowOwner(const ConflictBody& owner, BucketId conflict_bucket) {
-  const auto owner_home = HasScript(operations_) ? std::ranges::min(buckets_.subspan(guard_count_))
-                                                 : static_cast<BucketId>(owner.owner_home);
+  const auto owner_home = static_cast<BucketId>(owner.owner_home);
   // A single hot key is better made the home: any other home locks it for a round trip, and so
   // sends its further callers into the queue too. A single conflict needs no queue.
   const bool is_hot = owner.log2_write_rate > 0;
