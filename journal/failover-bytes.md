@@ -15,7 +15,7 @@ A route of a failover took about 38 bytes. etcd's gateway gets them as base64 in
 | The codec's, field by field | The failover was stored 29-46 ms after its verdict, and once 97 ms |
 | A compressor | Not tried: a new dependency for one message |
 | The clients' dictionary of placements, plus bases ("Pack the routes that the controller stores and sends") | Stored after 11-26 ms, and etcd's leader used 32 ms. But among 200 nodes nearly every placement is distinct, so by arithmetic a zone gains nothing |
-| **A dictionary of shapes, in which members are ordinals** | Under a third of the bytes with 8, 200 and 1,000 nodes, in a unit test |
+| **A dictionary of shapes, in which members are ordinals** | Under a third of the bytes with 8, 200 and 1,000 nodes, in a unit test. [Bit packing](time-breakdown.md#1008-nodes-on-42-machines-0f132aa3) later halved them again |
 
 The controller also copied a delta into every node's connection before it sent any. That stalled it for 164 ms when a zone of 200 nodes failed, and for
 up to 313 ms when 1,000 nodes started, mostly in page faults. It now sends 512 KiB in each loop iteration.

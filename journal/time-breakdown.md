@@ -201,9 +201,94 @@ Runs A and B were limited by starved machines, and 39 machines with more cores e
 2. What does the loss of a zone with both leaders cost with etcd's election timeout of 150 ms, and how much of that is the broadcast?
 3. Does one archiver keep up with the feed of 40M accounts at 300,000 ops/s, and what does the feed add to the latency?
 
+## Run C: `0f132aa3`
+
+The method is the same, with 200 six-core servers, three six-core machines for etcd and the controllers, 100 four-core load machines and one archiver. The main job ran for 120 s with 8 faults.
+**0.24% of the trades were late** (17,400 of 7.2M). Three of 36M calls ended as conflicts, and none unavailable or unknown. Both audits were exact, and histories of 96,868 and 20,385 calls had no violation (skew bounds 15 and 10 ms).
+
+**Three of the eight faults hit nodes that were excluded and had no buckets,** among them both kills. That made the run easier than the main job. Later runs choose among nodes with buckets.
+
+| Phase | Limit | 50% | 90% | Last | Up to the 90%: computing; kernel; disk; waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start | 0.05 s | 2.87 s | 2.88 s | 2.93 s | 1%; 1%; 0%; 98%, of which 2.3 s for etcd | No tail |
+| Load | 2.2 s at 166 MB/s | 6.0 s | 8.4 s | 10.3 s | 20%; 21%; 22%; 59% | The last lost 0.97 cores to its host, the median 0.09 |
+| Audit | 2.2 s | 2.9 s | 3.0 s | 3.5 s | 27%; 15%; 1%; 58% | The same machine |
+| **Run** | | **Typical** | **Slowest 1%** | **0.1%** | 16%; 28%; 35%; 56%, of which 4 points for a core | |
+| Bare round trip | 2.2 ms | 2.7 ms | 12 ms | 39 ms | | Starved machines |
+| Read | 2.2 ms | 5.5 ms | 24 ms | 71 ms | | One load machine |
+| Write | 4.5 ms | 6.1 ms | 25 ms | 72 ms | | The same |
+| Ordinary trade | 6.7 ms | 11.4 ms | 49 ms | 129 ms | | The same |
+| Trade with a guild bank | 6.7 ms | 16.1 ms | 64 ms | 191 ms | | Retries |
+| **Failover** | | **50%** | **90%** | **Last** | Verdict; stored | |
+| Empty disk, two faults | 11 ms | 75-79 ms | 86 ms | 94-169 ms | 45-53; 60 ms | |
+| Pause or partition, three faults | 34 ms | 88-95 ms | 95-116 ms | 112-169 ms | 62-67; 72-79 ms | |
+
+| Late trades | Count | Share of all trades |
+| --- | --- | --- |
+| Slow hops on 11 starved load machines | 11,868 | 0.165% |
+| Retries, nearly all on the guild banks; half were on the worst load machine | 3,093 | 0.043% |
+| Slow hops through 12 starved servers | 1,777 | 0.025% |
+| A route change: 27 exclusions, moves, and the faults | 443 | 0.006% |
+| Of those, the five faults on nodes with buckets | 76 | 0.001% |
+
+The median server lost 0.20 cores to its host (90%: 0.48; worst 0.85), and the median load machine 0.12 (0.30; 0.91). **My guess that more cores would end the starvation was wrong:** four-core servers had lost 0.17.
+The worst load machine lost about two of its four cores for 39 s, and ran on 0.7. Its bare round trips then took 11-42 ms at the median, and it made 65% of all late trades. The median load machine had 0.026%.
+
+Exclusions work: a server's second with 1.3 stolen cores made 4 trades late, against 105 in run A. So I left their threshold alone, although 33 nodes were out at the end.
+One server made half of the servers' late trades, and was excluded only after 9 s. It was sending images, and the score excuses the delay that they explain; that cause is not verified.
+
+**The feed** was then on for 25 s without faults. One archiver stored 115 MB/s, 0.5-1.9 s behind, without a gap. In the measured 15 s a trade took 11.7 ms (p50) and 41 ms (p99), and 0.05% were late.
+
+**A zone** of 67 nodes was cut off for 10 s with both leaders. The calls that waited ended after **547 ms** (50%), 630 ms (90%) and 2.4 s, and none ended unavailable or unknown.
+
+| Step | Ends at | Why |
+| --- | --- | --- |
+| etcd elects a leader | 270 ms | Its election timeout is 150-300 ms |
+| A standby takes over | 308 ms | |
+| Verdicts | 361 ms | The nodes register again |
+| The epochs are stored | 422 ms | 33 ms of planning and encoding, and etcd |
+| Half are activated | 545 ms | The controller sent 29 MB in half a second. Its connections share one link, so all deltas arrive late |
+| The last are activated | 2.4 s | 98 buckets had one complete copy after an exclusion, and probably waited for images |
+| Second copies | 12 s | Paced |
+
 ## Questions for 1,008 nodes
 
 The first run had 42 nodes on each machine, a light load, and three faults on nodes without buckets. With 24 on each, and three times the load:
 
 1. Does any call fail, or any bucket stay down, under a fault every 2 s on nodes that hold buckets?
 2. Which step of a zone's loss grows with the cluster?
+
+## 1,008 nodes on 42 machines: `0f132aa3`
+
+42 eight-core machines and 14 load machines; 20M accounts, 42,000 ops/s and 210 clients. Histories of 4,976 and 2,657 calls had no violation (skew bounds 30 and 15 ms). The audit followed both runs: coins and items were conserved, the copies were
+equal, and the keys recorded 1,722,381 writes of trades, within the 1,707,367 to 1,769,989 that the unknown calls allow.
+
+1. With a kill, pause or empty disk every 2 s for 40 s, **0.73%** of the trades were late, and no call failed. 59 of the 2,444 had a route change. Verdicts took 25-45 ms after a kill and 72-124 ms after a pause. The limit of 201 exclusions was reached.
+2. **The loss of a zone with both leaders overloaded the cluster until the run ended, 12 s later.** 107,726 calls ended unavailable and 42,632 unknown, of 630,000. A machine's tunnel sent 14,000 packets per second before, and
+   28,000-42,000 afterwards. Six of the 28 remaining machines could not carry that: their bare round trips exceeded 300 ms, and 23 of their nodes were evicted. The remaining nodes' load explains about a third of the increase. Each node also
+   reset 127 peer connections and sent 242 overdue outcome queries, and the rest is not traced.
+
+The run showed four costs of the controller that grow with the cluster:
+
+| Cost | Cause | Change | Its own gain, in the controller's model |
+| --- | --- | --- | --- |
+| The takeover took 673 ms, against 308 with 200 nodes | Heartbeats are 500 ms apart. A node reports the loss 750 ms after its last one, and three quarters of the survivors must | A node that reports a suspect is promised a ping every 100 ms. A suspicion that ends sooner costs none | 495 to 280 ms with 1,008 nodes |
+| 0.56 cores without a fault | About 1,200 brief suspicions per second each caused a pass over all nodes | Beyond 200 nodes, passes are 5 us apart for each further node | 581 to at most 61 passes for 600 reports |
+| Stalls of 74-98 ms | After exclusions, hundreds of searches for a new pair each sorted all nodes and failed | Only the partners of a possible donor are candidates. The moves are the same | Planning passes of 21-71 ms to under 8 |
+| The broadcast: 130 MB/s for half a second | Every node gets every route | The routes' numbers are packed into bits | 8.2 to 3.9 bytes for each route with 201 nodes, and 10.7 to 5.8 with 1,008. Packing 8,192 routes takes 0.1-0.6 ms longer |
+
+| Rejected | Why |
+| --- | --- |
+| A fixed slack of 50 ms after the heartbeat interval | By arithmetic only 465 ms, because the heartbeats' phases still spread the reports |
+| Fewer reports than a majority | One zone that is cut from the controller would depose it |
+| Each node's own routes first | A client needs the whole delta from some node, and a partial one touches the rules for the store's history |
+| Members as indexes into the previous member's partners | By arithmetic 1.3-1.4 times fewer bytes, since most pairs occur only a few times |
+
+Excluded nodes have no partners, and so no suspects. If the limit of exclusions is reached in the surviving zones alone, too few nodes report at once, and the takeover waits for its timeout of 0.7-0.9 s.
+
+## Questions for the last two runs
+
+Both use the final code, with the faster data path and the four changes above.
+
+1. Do 1,008 nodes survive the loss of a zone at the same rate if their machines have room for it, with 16 nodes on each of 63?
+2. Run D: what does the main job give when every fault hits a node with buckets, and does a zone's loss now end within 0.5 s?
