@@ -408,8 +408,10 @@ TEST_P(ClosedLoopScenario, IsNeverRefused) {
     if (step++ < 10) AddCallers(static_cast<size_t>(kCapacity) / 50);
   });
   const Totals& later = RunLoad(1s, 0);
+  // Otherwise the end of the load would shorten the waits of `later`.
+  const Totals& last = RunLoad(2s, 0);
   Drain();
-  EXPECT_EQ(totals.failed_count + later.failed_count, 0);
+  EXPECT_EQ(totals.failed_count + later.failed_count + last.failed_count, 0);
   // Callers that switch gather in a few queues. None may wait there until it nears its timeout.
   EXPECT_LT(later.max_latency, ClientCoreOptions().timeout * (switches_clients_ ? 0.65 : 0.5));
   EXPECT_GT(totals.GetThroughputShare(), 0.9);
