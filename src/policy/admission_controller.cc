@@ -87,18 +87,6 @@ void AdmissionController::EndInterval(Time now) {
                 seconds / kSlowDelayAveragingSeconds);
 
   const double old_base_rate = base_rate_;
-  if (ComputeError(mean_delay_seconds_) > 0) {
-    busy_.seconds += seconds;
-    busy_.request_count += total_rate * seconds;
-    busy_.has_cut |= congestion_.cut_time.has_value();
-  } else if (const BusyPeriod busy = std::exchange(busy_, {}); busy.has_cut) {
-    const double busy_rate = 0.8 * busy.request_count / busy.seconds;
-    sustained_rate_ = std::max(sustained_rate_, busy_rate);
-    base_rate_ = std::max(base_rate_, ComputeFairRate(busy_rate));
-  }
-  if (base_rate_ > 0 && !congestion_.cut_time && ComputeError(mean_delay_seconds_) > 0.5) {
-    base_rate_ = std::min(base_rate_, std::max(ComputeFairRate(GetTotalRate()), kMinCreditRate));
-  }
   if (congestion_.cut_time)
     congestion_.peak_delay_seconds *= std::exp(-kPeakDecayPerSecond * seconds);
   if (DetectOverload(delay_seconds)) CutRate(now);

@@ -104,11 +104,6 @@ class AdmissionController {
   double sustained_rate_ = 0;  // The requests per second that the node handles without congestion.
   Time shift_time_ = Time::min() / 2;  // Of the last ExpectLoadShift.
   Congestion congestion_;
-  struct BusyPeriod {
-    double seconds = 0;
-    double request_count = 0;
-    bool has_cut = false;
-  } busy_;
 
   double base_rate_ = 0;  // The integral term of `rate_`. It is 0 if and only if that is.
   uint32_t rate_ = 0;
