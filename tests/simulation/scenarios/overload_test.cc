@@ -231,8 +231,8 @@ TEST_F(OverloadScenario, RefusesAnOpenLoopBeforeItReachesItsOwnLimit) {
   EXPECT_GT(totals.GetTradeShare(), 0.9);
 }
 
-// A read needs no sync, and a commit up to two. With syncs of 16 ms, a trade takes about nine times
-// as long as a read.
+// A read needs no sync, and a commit up to two. A trade takes about four times as long as a read;
+// QueueModelTest has nine times.
 class SlowCommitScenario : public OverloadScenario, public testing::WithParamInterface<int> {};
 
 TEST_P(SlowCommitScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {

@@ -53,8 +53,8 @@ void FakeNode::SendReply(const ReceivedRequest& request, Reply reply) {
   }
 }
 
-void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second) {
-  channels_.at(request.channel_id)->Send(Credit{calls_per_second});
+void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, const BacklogState& backlog) {
+  channels_.at(request.channel_id)->Send(Credit{calls_per_second, backlog});
 }
 
 void FakeNode::AnswerLongPolls() {
@@ -80,7 +80,11 @@ bool FakeNode::OnMessage(Channel& channel, MessageType type, std::string_view pa
                          request.bucket, request.epoch, std::string(request.body), request.mode});
     return true;
   }
-  if (type == MessageType::kRequestDeadline || type == MessageType::kLoadReport) return true;
+  if (LoadReport report; type == LoadReport::kType && Decode(payload, report)) {
+    backlog_.AddReport(process_.GetTime(), report);
+    return true;
+  }
+  if (type == MessageType::kRequestDeadline) return true;
   if (type == MessageType::kUnreachableReport) {
     ++report_count_;
     return true;

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "client/client_core.h"
+#include "policy/backlog_monitor.h"
 #include "protocol/channel.h"
 #include "tests/simulation/environment/sim_process.h"
 
@@ -46,11 +47,12 @@ class FakeNode final : private Channel::Handler {
   size_t map_request_count() const { return map_request_count_; }
   size_t ping_count() const { return ping_count_; }
   size_t report_count() const { return report_count_; }
+  BacklogState GetBacklogState() const { return backlog_.GetState(process_.GetTime()); }
   uint64_t GetNodeTimeMs() const { return ToMilliseconds(process_.GetTime()); }
 
   void SendReply(const ReceivedRequest& request, Reply reply);
   // On the channel of `request`.
-  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second);
+  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, const BacklogState& backlog = {});
   void AnswerLongPolls();
   void CloseChannels();
 
@@ -67,6 +69,7 @@ class FakeNode final : private Channel::Handler {
   std::unique_ptr<Listener> listener_;
   std::map<uint64_t, std::unique_ptr<Channel>> channels_;
   std::map<uint64_t, MapVersion> long_polls_;  // The base version, by channel ID.
+  BacklogMonitor backlog_;
   uint64_t last_channel_id_ = 0;
   size_t map_request_count_ = 0;
   size_t ping_count_ = 0;
