@@ -92,6 +92,7 @@ the present.
 - [route-discovery](route-discovery.md): learning a new route quickly, and the former window for each pair
 - [admission](admission.md): credits from the nodes, which replaced the next two
 - [newest-first](newest-first.md): the dip in goodput just above the capacity, and who decides on refusals
+- [bounded-open-loop](bounded-open-loop.md): callers that limit their pending calls, the tails of closed loops, and cold starts
 - [overload](overload.md): admission control that keeps the goodput
 - [concurrency-limit](concurrency-limit.md): one limit instead of six mechanisms
 - [update-tokens](update-tokens.md): a token and an asynchronous form for `Update`

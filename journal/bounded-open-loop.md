@@ -51,14 +51,24 @@ The nodes found the overload in all three runs after the change, and in none bef
 | Gains of 0.16 and 0.6 instead of 0.2 and 0.8 | Only trades, through one client. The loop had oscillated between 0.3 and 18 ms, five times a second | 87-98, by chance | 99 |
 | The peak delay decays after a cut | No score changed. In a real trace at 3x, a queue had stood at 30-40 ms for a second without a further cut | | |
 
-Real commits took 12-17 ms in a steady overload, so the target stays at 4 ms there. The closed loops were not run on real processes.
+Real commits took 8-17 ms in a steady overload, so the target stays at 4 ms there. The closed loops were not run on real processes.
 
 ## The cold start
 
 The clients of the benchmark have their connections before the first call, so handshakes and maps were the wrong guess. **Each of the 8,000 channels carried its first eight replies over TCP.**
-A node then had a delay of up to 58 ms at a load that it otherwise carries with under 1 ms. It cut the rate to 10 calls a second against a demand of 37, and idled for 500 ms while the rate rose.
+A node then had a delay of up to 58 ms at a load that it otherwise carries with under 1 ms. It cut the rate to 10 calls a second against a demand of 37, and idled for 400 ms while the rate rose.
 A channel now upgrades to datagrams after its first frame. On four nodes of a shared machine, counts of 1, 8 and 40 made 35-570, 3,100-5,000 and 7,600-10,300 trades late;
 a later series with 1, 2 and 3 was too noisy to rank them. The eight frames were meant to spread the upgrades after a mass reconnect. A reset on eight nodes is no worse, and 200 nodes were not run.
+
+## The tests of 0.2.1
+
+The ports start without a warm-up again, two have only trades, the slowdown has 2,100 callers, and syncs of 16 ms are an assertion. Only that last one had failed before the changes above.
+The capacities for only trades, 3,900 a second through one client and 3,200 through 60, come from a rising rate in steps of 100.
+
+The reviews assumed that slower disks make a trade nine times as long as a read. They do not: with 16 ms a read took 24 ms and a trade 91. So `QueueModelTest` has the original model of one queue, with the real
+controller. Its reads of a trade share an `AdmissionGroup`, as those of `Update` do; 0.2.1 grouped all calls of a loop iteration by itself.
+**It fails, and is an expected failure.** The two trades of each millisecond come first and take the tokens, so the queue is full and nothing is late, but only 37% of the operations complete instead of 90%.
+With the trades at a random offset it is 99%. One decision for a whole iteration would fix it, but a large batch would then exceed the greatest debt of a bucket. I did not build that.
 
 ## What failed
 
@@ -70,7 +80,7 @@ The first two are the reverted commit "Set the credit from the requests that the
 | Lower an unused rate to the actual load once the delay rises | No gain, and two scenarios got worse. It was aimed at real runs, where it is untested |
 | In a constant backlog, old calls need no credit at all | They flood the node, which lowers the rate, so that more calls grow old. The throughput fell to 46 |
 | A discount by the cube of a call's age | The same collapse with 16 clients |
-| A target delay of 2.5 ms for all disks | Too long for syncs of 16 ms, and it cost 3 points with 200 clients |
+| A target delay of 2.5 ms for all disks | Too long for syncs of 16 ms, and it cost 2-3 points with 200 clients |
 | A proportional gain of 0.12 | `OpenLoopScenario` with 200 clients missed its 90 |
 
 ## What stands in the way
@@ -81,6 +91,6 @@ The first two are the reverted commit "Set the credit from the requests that the
   A refusal before the call exists would need another interface, and the benchmark would have to use it.
 - **A reset** takes `ss -K` itself 0.3-0.6 s, and trades are late for about 0.4 s after that. The nodes' profile over that time has no peak.
 - **The rate still swings on real nodes**, between 42 and 123 calls a second in a steady overload, with mean delays of 3-15 ms. The delay is 0.4-1 ms from 30% to 90% of the capacity, so it says little about the room.
-  While refusing, the nodes committed 310,000-330,000 a second in the alternating runs, against 300,000-390,000 from a standing backlog.
+  While refusing, the nodes committed 300,000-360,000 a second in the alternating runs, against 300,000-390,000 from a standing backlog.
 - **A limit of pending calls below 550 ms of the capacity**, which a load reaches within 1.4 s, still makes a closed loop.
 - **At 300,000**, the earlier runs with a p99 of seconds did not recur: two runs had 24 and 26 ms, and one at 320,000 had 76 ms. The rate is near the capacity, which varies with the host.

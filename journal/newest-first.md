@@ -66,7 +66,7 @@ The final code in the [reference run](reference-run.md#after-newest-first-admiss
 | 450,000 | 254, 294, 298 | 326, 332, **202** | 45, 41, 43% | 31, 34, 57% |
 
 **At 450,000 offered, the median trade took 0.9-1.7 s in four of six runs**, on a quiet host: the last one above, and all three [with the feed off](feed-archive.md#on-eight-nodes), whose load had 20 cores instead of 22.
-Their goodput was 195,000-222,000. dc16175 had 75-84 ms in its three runs. The rule that a call near its timeout goes first would look like that, but it was not traced.
+Their goodput was 195,000-222,000. dc16175 had 75-84 ms in its three runs. The rule that a call near its timeout goes first would look like that, but the cause was [another](bounded-open-loop.md#the-dip).
 
 `bench/overload.py --capacity 300000` with 3175fe4 and 1,000 clients, three runs. The virtual CPUs waited 159, 2.8 and 3.4 s, so the host starved the first. No older program ran beside it, and none of this was traced.
 Every audit was exact, and only the kill caused a failover. Goodput is in percent of the capacity, for each of six seconds.

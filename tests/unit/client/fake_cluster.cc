@@ -53,7 +53,8 @@ void FakeNode::SendReply(const ReceivedRequest& request, Reply reply) {
   }
 }
 
-void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, const BacklogState& backlog) {
+void FakeNode::SendCredit(const ReceivedRequest& request, uint32_t calls_per_second,
+                          const BacklogState& backlog) {
   channels_.at(request.channel_id)->Send(Credit{calls_per_second, backlog});
 }
 

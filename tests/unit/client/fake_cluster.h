@@ -52,7 +52,8 @@ class FakeNode final : private Channel::Handler {
 
   void SendReply(const ReceivedRequest& request, Reply reply);
   // On the channel of `request`.
-  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second, const BacklogState& backlog = {});
+  void SendCredit(const ReceivedRequest& request, uint32_t calls_per_second,
+                  const BacklogState& backlog = {});
   void AnswerLongPolls();
   void CloseChannels();
 
