@@ -146,6 +146,7 @@ the present.
 - [cache-misses](cache-misses.md): prefetching, and the second round
 - [restart](restart.md): recovery in one pass, with direct reads
 - [event-costs](event-costs.md): the most that removing outcomes, stored results or undo records could save
+- [prefetch-groups](prefetch-groups.md): prefetches that evicted each other, busy links on UDP, and the distance to a p99 of 10 ms at 300,000 ops/s
 - [profile-guided-build](profile-guided-build.md): training the release build in the simulator
 - [instruction-count](instruction-count.md): a node's 43,000 instructions for an operation, profile-guided builds, and a compiler defect
 - [efficiency-plateau](efficiency-plateau.md): the experiments that no longer gained
