@@ -37,18 +37,18 @@ Two of the old program's runs at 250,000 had slow syncs, so that row overstates 
 ## Each change's own gain
 
 Two clusters of two nodes, with 1,000 clients each, ran a closed loop at the same time on a shared machine, and exchanged their cores every 250 ms. `perf` samples were divided by the operations.
-A closed loop keeps the batches similar. Most rows are one run, and the machine was busy, so **a difference below about 5% is within the noise**. In the rows with a star the load generator was the limit.
+A closed loop keeps the batches similar. Most rows are one run, and the machine was busy, so **a difference below about 5% is within the noise**. In the runs marked † the nodes were not the limit. Of three such runs the first two were on a starved machine, and show little.
 
 | Change | User time, % | Other evidence |
 | --- | --- | --- |
-| Prefetch for 16 received segments at a time, and for 16 connections just before their flush (`d7d52266`, `6e9816a4`) | -16 | The first alone: -3*. The second alone: -8*, +1*, +5* |
+| Prefetch for 16 received segments at a time, and for 16 connections just before their flush (`d7d52266`, `6e9816a4`) | -16 | The first alone: -3†. The second alone: -8†, +1†, +5† |
 | 8 segments instead of 32; 4 instead of 12 | -5; -2 | 8 was chosen |
 | Prefetch for a batch's items in groups of 12, and keep up to 64 free blocks of a window (`bb1c6214`, `a501f344`) | 0 | Groups of 24 took 5% less than groups of 6, and were chosen. They also cover the items after the 512th |
 | The next five rows together | -5 | |
-| Up to 64 KiB of datagrams in flight between nodes (`af3b0762`) | -1*, -3* | Kernel time -7%, twice* |
+| Up to 64 KiB of datagrams in flight between nodes (`af3b0762`) | -1†, 0†, -3† | Kernel time -7%, +5% and -7% in those runs |
 | An acknowledgement does not touch the retained bytes (`30e0cf7a`) | | `PrefetchState` fell from 1.1 to 0.3% of the samples, and the flush's prefetch added 0.5 |
-| Timers of 30 ms or more wait in an unsorted array (`fe4c2873`) | -5* | The timer queue fell from 1.4 to 1.3%. Its slots miss the cache as before |
-| A channel's hot fields come first (`967df0a3`); records have their own heap (`5918ffd9`) | The heap: +1*, -5* | Allocation stayed at about 4%, so neither has a shown gain |
+| Timers of 30 ms or more wait in an unsorted array (`fe4c2873`) | +8†, 0†, -5† | The timer queue fell from 1.4 to 1.3%. Its slots miss the cache as before |
+| A channel's hot fields come first (`967df0a3`); records have their own heap (`5918ffd9`) | The heap: +1†, -28†, -5† | Allocation fell from 4.7 to 4.0% of the samples, and `Channel::OnData` from 0.9 to 0.5% |
 | Postponed input is prefetched when it runs (`763ad48c`) | Not measured alone | It matters only past the input budget |
 | The keys of resolved writes share the steps of the other keys | -2, -2 | Not in the reference run above |
 
@@ -59,7 +59,7 @@ The higher limit between nodes needs segmentation offload, no packet spacing, an
 | Attempt | Result |
 | --- | --- |
 | Loads instead of prefetch instructions for a bucket's lines | -3% with large groups, and +3% with small ones |
-| No prefetch of the allocator's next block | +2%*, +4%*, +10%* |
+| No prefetch of the allocator's next block | +2%†, +10%†, +4%† |
 | Link-time optimization with `-fno-plt`, on the profile-guided build | -5%. The simulator would no longer run the program's machine code, and GCC 12 has [miscompiled this code](instruction-count.md#a-wrong-answer-from-the-compiler) before. One partially linked object for all programs would avoid that, at an estimated 4 CPU-minutes for each build; it was not built |
 | BOLT; a tail of the result log inside the bucket; any change to TLS | Not tried |
 
