@@ -75,7 +75,7 @@ not the network or the disk: 22% user, 38% kernel, 22% stolen and 18% idle or wa
 
 | Attempt | Result |
 | --- | --- |
-| One poll for every map | `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves` got 324, 95 and 222 commits from 48 callers in three variants, against 470, and calls timed out. I know of no mechanism but the shifted timing, so **contending scripts probably have a collapse that the test's one seed misses**. It is open. Small maps keep two polls, which cost no more than a ping |
+| One poll for every map | `ScriptsCommitNearlyAsOftenAsOneCallerAndNoneStarves` got 324, 95 and 222 commits from 48 callers in three variants, against 470, and calls timed out. I know of no mechanism but the shifted timing, so **contending scripts probably have a collapse that the test's one seed misses**. Other seeds confirmed it, and [a longer backoff](overlapping-writes.md#scripts-in-several-queues) removed it. Small maps keep two polls, which cost no more than a ping |
 | Pairs that alternate from the second, fourth or tenth bucket | Scenarios with 28 buckets failed, and 400 nodes got 14 partner hosts after doubling instead of 12. So clusters above about 100 nodes keep one direction |
 | Counting suffixes as if they grew by at most 512 MB/s | The simulator exceeded a limit by 1%. The bound is now 4 GB/s |
 | Tell clients only that a node is down, and let rejections carry the routes | Rejected by arithmetic: a client would meet nine wrong routes in 100 ms, which cost four times one delta |

@@ -112,3 +112,44 @@ between 5% slower and 22% faster than at 8d9099d. These rows were slower in that
 A `GETV` or `WATCH` of a hot key used to [wait in the key's queue](bugs/bug-u8-resp-hot-keys.md). That raised such trades from 32 to 41 per second on a slow disk, cut concurrent native updates from 219 to 37,
 took 290 lines, and ran at each request. A [script](lua-sandbox.md) does 5,000 trades per second on one key, so the queue is deleted. Programs that keep `GETV` or `WATCH` on a hot key race again,
 and lose what that entry had gained. Nodes still grant the reservations of 0.2.1's gateways.
+
+### Each feature against 0.2.1 and Valkey
+
+`bench/resp_benchmark.py` on a shared machine. Each gateway has one core, and both use the same four current nodes on four cores. Neither has a profile-guided build. Valkey has one copy, and all logs are in memory.
+Thousands per second, in alternating runs where a cell has several. The same program varied by up to 40%.
+
+| Workload | Gateway of 8d9099d | Now | Valkey |
+| --- | --- | --- | --- |
+| `GET`; `SET`, 1 x 1 | 3.2; 2.5 | 3.4; 2.5 | 11.9; 9.6 |
+| `GET`, 50 x 1 | 61, 68, 74, 72 | 46, 66, 66, 71 | 65 |
+| `SET`, 500 x 16 | 176, 181 | 205, 189 | 325 |
+| `SET`, 50 x 16 | 168, 180 | 208, 171 | 486 |
+| `SETEX`, 50 x 16 | 149, 156 | 163, 175 | 336 |
+| `TTL`, 50 x 16 | 682, 620, 315 | 596, 590, 396 | 973 |
+| A pipeline of `GET` with one `TTL` in 500 | 501, 636 | 515, 698 | 760 |
+| `MGET` of 100; of 1,000 | 5.6, 6.2; 0.71 | 4.6, 6.5; 0.86 | 9.5; 1.07 |
+| `MSET` of 1,000 | 0.27 | 0.23 | 0.49 |
+| `HSET` of 1 field; of 1,000 | 64; 0.51, 0.61, 0.50 | 75; 0.49, 0.50, 0.58 | 96; 1.67 |
+| `HGETALL` of 1,000; `HMGET` of 100 | 4.6, 5.0; 9.0 | 4.8, 4.8; 7.5 | 5.3; 31.8 |
+| `GET` of 100 KB | 17.4, 18.5, 16.9 | 15.1, 15.8, 17.4 | 25.7 |
+| `SET` of 100 KB | 3.3, 3.4 | 4.1, 3.3 | 5.8 |
+| `TXN.RUN` with `SET`, one pipeline | | 71, 69 | |
+| `EVAL` of 1 key; of 10, 50 x 1 | | 58; 17 | 70; 53 |
+| `EVAL` of 1 key, 4 x 64 | | 14 | 358 |
+| Zipf keys, 80% reads, 8 x 64 | 57 | 57 | 280 |
+| `MSET` of 10 among 100 keys | 4.5 | 4.8 | 59 |
+
+The losses of `SET`, `SETEX` and `HGETALL` did not repeat. `GET` of 100 KB was 13-15% slower in two of three pairs, and `GET` on 50 connections 1-24% in all four; their profiles show no cause.
+
+| Worst gaps | What stands in the way |
+| --- | --- |
+| Pipelined scripts, 25 times | They apply in order, and a transaction has one script, so each takes a synced round trip. Merging them needs several scripts and their tokens in one request. Key ordering avoids the wait |
+| Overlapping `MSET`, 12 times; skewed pipelines, 5 times | Writers wait for each other's syncs; see [pipelines-on-hot-keys](pipelines-on-hot-keys.md) |
+| `HSET` of 1,000 fields, 3 times | The two nodes need 2.6 ms of CPU time, about a third of it for searching trees. Overwriting a field in place with one staged lookup (the commit "Overwrite a hash field in place") gave 463-586 per second against 399-582, and was reverted |
+
+### What is left of the two CPU goals
+
+**A pool.** A saturated core had 53% of its samples in the kernel again, and no user function above 2%. Removing all user code would give 1.9 times the rate, where the goal needs 3.6 to 5.
+
+**Scripts.** Three saturated nodes needed 17.2 us for an operation of the main job with scripted trades, and 13.9 us with versioned ones, in one run each. Lua and its libraries are 10% of the former. So a script that cost nothing
+would still leave 11% more: the second round, and the other keys' values in the votes and in the home's log. Only a protocol with one round can close that gap.

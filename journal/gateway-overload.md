@@ -89,3 +89,30 @@ Two runs on a starved host gave 75, 20, 0 of 19,500 and 170, 147, 137 of 7,800.
 | Ten connections at 3x each send about as much as one can carry, so none catches up | 0 from the second second on, in every variant. At 1.5x: 116, 75, 65 |
 | A trade through an exhausted pool needs four connections that are on time | 0-4% of the trades |
 | A backlog must be served after the overload | Trades were still late 3 s later |
+
+### Why a trade through an exhausted pool stays late
+
+At 3x, without refusals and with replies in order, at most a third of the connections are on time. An exhausted pool of the benchmark picks a connection at random, and a trade needs about four of them.
+So at most (1/3)^4 of the trades are on time, which is 1.2% of the offered ones and 3.7% of the peak, under any schedule that does not know a trade's connections. The 0-4% above are that bound.
+Only a refusal, or a client that keeps a trade on one connection, can raise it.
+
+## The timeout of a pipeline that waits for the core
+
+An independent test sent 24 pipelines of 200 trades on three hot keys through a gateway that 64 pipelines of reads saturated. Without any fault, some got `-UNKNOWN` for all their remaining blocks.
+One write had timed out, and a timeout refuses the commands behind it, as it must in an outage. That write had got 300 ms, for four reasons:
+
+| Cause | Change | Test |
+| --- | --- | --- |
+| Only a commit restored a late pipeline's time | Every answer does, also a failed check | `AFailedCheckIsProgressOfALongPipeline` |
+| Progress counted only in the last 300 ms before the deadline, so a call that started at 1.39 s got 310 ms, and one at 1.41 s got 1,275 | Earlier progress counts up to the 0.5 s that an outage may add to a queued command | `ACommandShortlyBeforeItsDeadlineGetsTheTimeOfQueuedCommands` |
+| A failed group waited 400 ms for the `BacklogScheduler` again, and so did each half | Its first task keeps the grant, so each wait ends with a reply | `TheBlocksOfAFailedGroupDoNotWaitForTheCoreAgain` |
+| Those waits used up the timeout | A grant restarts it | `WaitsForTheCoreDoNotShortenTheTimeoutOfAWrite` |
+
+| All processes on two cores of a shared machine | Runs with a refused pipeline |
+| --- | --- |
+| 0f132aa3 | 9 of 12 |
+| The first three changes, with a grant as ordinary progress | 4 of 40, some beside a compiler |
+| All four | 0 of 33, in turn with the first row |
+
+I had taken the first cause for the only one. A trace of the middle row showed a write that lost seven lock conflicts in 717 ms: an attempt takes over 100 ms on such a gateway, and other pipelines keep the key locked.
+**That starvation remains,** and now has to last 1.7 s. A write in one bucket waits for the lock at its retry. One with a token has two buckets, and may not wait while it holds the token's lock.

@@ -163,3 +163,9 @@ out of 32 keys while 8 or 64 others sent two-key `MSET`s to them. None of 6,288 
 slowest took 67 ms (4 nodes, load average 50).
 
 `Client::Update` reads its keys separately in one round, since its commit validates them.
+
+## A TTL in a wide read
+
+With one `TTL` among the reads, each other bucket also asks for the time of its evaluation, in a second operation on its key. A node took such an item of `kReadBuckets` for malformed, and refused the whole request.
+The client then read each bucket alone, and stopped batching on that link for a while: 976 requests for 1,000 keys, instead of 26. An item may now have several operations, if all have one key, which is all that the
+confirmation needs. `AWideReadWithATtlTakesOneRequestForEachNode` counts 7 requests for 100 buckets on 7 nodes.

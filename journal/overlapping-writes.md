@@ -64,3 +64,24 @@ A call now enters a queue only for a conflict on a second hot key, or for repeat
 one. In the latency model (`--guarded --only-trades --nodes 12 --banks 6 --slow-host-interval 1
 --slow-latency-ms 5`, one seed) the median hot trade fell from the timeout of 2,500 ms to 116 ms, that of an
 ordinary trade. That figure includes the revert of [delayed outcomes](commit-packets.md).
+
+## Scripts in several queues
+
+A script can queue only at a bucket of its own keys, so its queues need not merge. The scenario's one seed hid a collapse, which twelve seeds showed. While a caller backs off, the next of its queue runs,
+so a backoff of eight round trips hardly lowers the number of attempts in flight. Commits in 2 s of simulated time; one caller alone has 507, and ordinary writes had 507-621 with 48 or 96 callers.
+
+| Rule for scripts | Seeds | 12 callers | 48 | 96 | Most failed calls |
+| --- | --- | --- | --- | --- | --- |
+| As for other writes | 12 | 372-478 | 241-488 | 10-481 | About 90 |
+| Always queue at the lowest own bucket (the commit "Queue a script at the lowest of its buckets") | 12 | 229-329 | 16-298 | 4-160 | 96 |
+| The same, only if the owner's home is none of its own | 12 | 218-289 | 95-308 | 79-333 | 65 |
+| Never move to a higher bucket | 12 | 211-337 | 26-344 | 4-243 | 95 |
+| Stay after three conflicts | 12 | 230-372 | 82-378 | 13-121 | 96 |
+| From the fourth move on, back off before it, up to 8 round trips | 4 | | 196-506 | 299-461 | 0 |
+| After four conflicts, back off up to 128 round trips | 12 | 456-489 | 453-516 | 328-525 | 1 |
+| **The same, up to 48** | 6 | 432-499 | 340-498 | 310-516 | 3 |
+
+I expected a fixed order of the queues to help, as it does for ordinary writes. All four such rules were worse than none: they keep several queues busy for good, where random moves let most of them run empty.
+
+The delay falls on the oldest calls. With 128 round trips the least successful of 12 callers got 7-28 commits, against 21-36 before and 27-34 with 48. The six seeds of the last row include the worst of the first, and
+are those on which the limit was chosen. Among 48 callers some still get under half of the mean with most seeds, as before.
