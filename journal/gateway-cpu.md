@@ -153,3 +153,11 @@ The losses of `SET`, `SETEX` and `HGETALL` did not repeat. `GET` of 100 KB was 1
 
 **Scripts.** Three saturated nodes needed 17.2 us for an operation of the main job with scripted trades, and 13.9 us with versioned ones, in one run each. Lua and its libraries are 10% of the former. So a script that cost nothing
 would still leave 11% more: the second round, and the other keys' values in the votes and in the home's log. Only a protocol with one round can close that gap.
+
+One bank at 5,000 scripted trades per second, through two gateways and three nodes on a busy shared machine, had a p99 of 15.9, 19.3 and 10.2 ms, and no late trade. Ordinary trades had 17.4 ms without the bank,
+and 14.8, 19.1 and 9.9 beside it. So these runs miss the goal of 10 ms, but show no cost of the bank.
+
+### Size
+
+`src/resp` has 7,060 lines, against 6,299 at 8d9099d, although its data commands have since moved to `src/commands`. A search for unused names, repeated lines and code for old releases found nothing to delete.
+The growth is features: scripts, threads, the slow log and the three overload mechanisms.
