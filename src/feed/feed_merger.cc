@@ -198,16 +198,34 @@ std::vector<FeedEvent> FeedMerger::TakeEvents(uint64_t max_time_ms) {
     stream.max_version = std::max(stream.max_version, stream.loss->dropped_version);
     stream.loss.reset();
   }
+  BreakCycle(events);
   while (!ready_.empty() && std::get<0>(ready_.top()) <= max_time_ms) {
     Transaction& transaction = *std::get<Transaction*>(ready_.top());
     ready_.pop();
     if (Transaction* predecessor = FindPredecessor(transaction)) {
       predecessor->dependents.push_back(&transaction);
+      transaction.predecessor = predecessor;
     } else {
       Deliver(transaction, events);
     }
   }
   return events;
+}
+
+// After a forced recovery, a home may log the decision of an attempt that other buckets have
+// applied long before. It then precedes a transaction in those, and follows it at the home.
+void FeedMerger::BreakCycle(std::vector<FeedEvent>& events) {
+  Transaction* member = transactions_.empty() ? nullptr : &transactions_.front();
+  for (size_t step = 0; member != nullptr && step < transactions_.size(); ++step) {
+    member = member->predecessor;
+  }
+  if (member == nullptr) return;
+  for (Transaction* other = member->predecessor; other != member; other = other->predecessor) {
+    GiveUp(*other);
+  }
+  GiveUp(*member);
+  std::erase(member->predecessor->dependents, member);
+  Deliver(*member, events);
 }
 
 void FeedMerger::Deliver(Transaction& transaction, std::vector<FeedEvent>& events) {
@@ -232,6 +250,7 @@ void FeedMerger::Deliver(Transaction& transaction, std::vector<FeedEvent>& event
     events.push_back(std::move(event));
   }
   for (Transaction* dependent : transaction.dependents) {
+    dependent->predecessor = nullptr;
     ready_.emplace(dependent->time_ms, dependent->number, dependent);
   }
   transactions_.erase(transaction.iterator);

@@ -71,6 +71,7 @@ class FeedMerger {
     uint64_t round = 0;      // In which its first part arrived.
     uint64_t number = 0;     // Likewise.
     std::vector<Transaction*> dependents;
+    Transaction* predecessor = nullptr;  // The one whose `dependents` have it.
     TransactionIterator iterator;
   };
   struct Probe {
@@ -100,6 +101,8 @@ class FeedMerger {
   static std::vector<BucketId> ListMissingBuckets(const Transaction& transaction);
   // Returns a transaction that must precede `transaction`, or null.
   Transaction* FindPredecessor(const Transaction& transaction) const;
+  // Turns a cycle that the oldest transaction waits for into gaps, and delivers one of them.
+  void BreakCycle(std::vector<FeedEvent>& events);
   void Deliver(Transaction& transaction, std::vector<FeedEvent>& events);
 
   std::vector<Stream> streams_;
