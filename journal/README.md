@@ -54,8 +54,8 @@ the present.
 - [script-protocol](script-protocol.md): scripts as ordinary two-phase commits: the model, the options and the cost
 - [feed-protocol](feed-protocol.md): a serial order from the buckets' logs, without commit timestamps
 - [standby](standby.md): a second cluster that applies the feed as large two-phase commits
-- [feed-protocol](feed-protocol.md): a model of commit timestamps and watermarks
 - [feed-archive](feed-archive.md): the files of the feed, restores to a time, and catching up
+- [feed-cost](feed-cost.md): the cache misses and trims of the change logs
 - [one-round-commit](one-round-commit.md): a commit in four hops, and its recovery
 - [attempt-state-machine](attempt-state-machine.md): five asserted states instead of phases and flags
 - [commit-packets](commit-packets.md): which packets of the commit protocol can be saved

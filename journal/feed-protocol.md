@@ -77,6 +77,8 @@ that a node answers for all its 5,461 buckets in one callback, ten times a secon
 cost with it off, are not measured.** Off, a write tests a null pointer a few times, and logs the same bytes as before.
 
 ## What failed
+- The order can have a cycle after a forced recovery. In seed 43347 at 5d580712, a recovered home logged the decision of an attempt that another bucket had applied
+  long before, and the reader waited for good. It now follows the oldest transaction's predecessors in each round, and turns a cycle into gaps.
 - The first server gave each bucket the same fraction of its backlog. With 16,384 buckets the shares were smaller than a
   record, and the reader advanced 1 ms in each round. The simulator's 32 buckets hid that. It now sends the oldest records first (c9192ee7).
 - Timestamps were capped only by the reader's clock. One fast host with a node and the archiver moved all later positions
