@@ -12,10 +12,10 @@ A bucket gets 17 records and 10 requests a second, so all its memory has left th
 
 | Cost | Change | Before | After |
 | --- | --- | --- | --- |
-| A Cord's size, read twice for every entry through two pointers | `BlockQueue` has the size and the free space in one line, which the prefetcher loads | 2.1% | 0.8% |
+| A Cord's size, read twice for every entry through two pointers | `BlockQueue` has the size and the free space in one line, which the prefetcher loads | 2.1% | 0.9% |
 | The Cord's tree, for each append and range | A vector of blocks, which an image shares | 3.5% | 0.8% |
-| Walking the request's buckets, and parsing records for a trim | Prefetches 4 items ahead, and a trim in every eighth request | 1.8% | 0.5% |
-| Two temporary buffers for each record | Reused ones | 2.1% | 0 |
+| Walking the request's buckets, and parsing records for a trim | Prefetches 4 items ahead, and a trim in every eighth request | 1.8% | Under 0.5% |
+| Two temporary buffers for each record | Reused ones | 2.0% | No allocation |
 | The undo records of a request's trims, 1.4 MB at once, regrew the blocks of the links' windows | Trims in slices of 64 KiB every 2 ms | 1.2% | Not isolated |
 | Copies, mostly of cold bytes | One less for each record and each trim | 4.2% | 3.2-3.7% |
 
@@ -23,7 +23,7 @@ The first three rows are one commit (5b5d3f9d), so their shares are attributed b
 
 ## On eight nodes
 `bench/feed_cost.py --rates 200000 300000 --warm-up 2 --duration 3 --archive-directories /dev/shm /tmp`, on a 32-core machine that ran nothing else. After is 25b94c8e,
-and before is that with these changes reverted. Three alternating runs each; the phases are short.
+and before is that with these changes and the later ones to the feed reverted. Three alternating runs each; the phases are short.
 
 | Archive | Program | 200,000: read p99, ms | Trade p99, ms | 300,000: goodput, thousands | Late trades | Lag p99, s |
 | --- | --- | --- | --- | --- | --- | --- |
