@@ -42,6 +42,13 @@ I did not build the refusal of any backlog that is long and constant. It would b
 
 The nodes found the overload in all three runs after the change, and in none before. In the second run, a node's commits averaged 150 and 235 ms in two seconds, which I did not trace. The last two rows show no gain.
 
+The reference run of b856a6d7, which also has faster nodes, then had no dip in six runs of 6 s with the default limit. No older program ran beside it, and the virtual CPUs waited 12-40 s for the host in each run.
+
+| Offered | Goodput, thousands | Median trade, ms | Late or refused trades, % |
+| --- | --- | --- | --- |
+| 450,000 | 316, 323, 333 | 60, 65, 47 | 33, 32, 27 |
+| 600,000 | 340, 326, 328 | 62, 83, 76 | 44, 48, 47 |
+
 | Change | Simulated | Without | With |
 | --- | --- | --- | --- |
 | The earlier verdict | Trades on time at 1.5x, with a limit of 620 ms of pending calls | 50 | 94 |
