@@ -232,7 +232,7 @@ The method is the same, with 200 six-core servers, three six-core machines for e
 | Of those, the five faults on nodes with buckets | 76 | 0.001% |
 
 The median server lost 0.20 cores to its host (90%: 0.48; worst 0.85), and the median load machine 0.12 (0.30; 0.91). **My guess that more cores would end the starvation was wrong:** four-core servers had lost 0.17.
-The worst load machine lost about two of its four cores for 39 s, and ran on 0.7. Its bare round trips then took 11-42 ms at the median, and it made 65% of all late trades. The median load machine had 0.026%.
+The worst load machine lost about two of its four cores for 39 s, and ran on 0.7. Its bare round trips then took 11-42 ms at the median, and it made 65% of all late trades. On the median load machine, slow hops made 0.03% late.
 
 Exclusions work: a server's second with 1.3 stolen cores made 4 trades late, against 105 in run A. So I left their threshold alone, although 33 nodes were out at the end.
 One server made half of the servers' late trades, and was excluded only after 9 s. It was sending images, and the score excuses the delay that they explain; that cause is not verified.
@@ -265,7 +265,7 @@ equal, and the keys recorded 1,722,381 writes of trades, within the 1,707,367 to
 
 1. With a kill, pause or empty disk every 2 s for 40 s, **0.73%** of the trades were late, and no call failed. 59 of the 2,444 had a route change. Verdicts took 25-45 ms after a kill and 72-124 ms after a pause. The limit of 201 exclusions was reached.
 2. **The loss of a zone with both leaders overloaded the cluster until the run ended, 12 s later.** 107,726 calls ended unavailable and 42,632 unknown, of 630,000. A machine's tunnel sent 14,000 packets per second before, and
-   28,000-42,000 afterwards. Six of the 28 remaining machines could not carry that: their bare round trips exceeded 300 ms, and 23 of their nodes were evicted. The remaining nodes' load explains about a third of the increase. Each node also
+   28,000-42,000 afterwards. Six of the 28 remaining machines could not carry that: their bare round trips exceeded 300 ms, and 22 running nodes were evicted. The remaining nodes' load explains about a third of the increase. Each node also
    reset 127 peer connections and sent 242 overdue outcome queries, and the rest is not traced.
 
 The run showed four costs of the controller that grow with the cluster:
@@ -273,7 +273,7 @@ The run showed four costs of the controller that grow with the cluster:
 | Cost | Cause | Change | Its own gain, in the controller's model |
 | --- | --- | --- | --- |
 | The takeover took 673 ms, against 308 with 200 nodes | Heartbeats are 500 ms apart. A node reports the loss 750 ms after its last one, and three quarters of the survivors must | A node that reports a suspect is promised a ping every 100 ms. A suspicion that ends sooner costs none | 495 to 280 ms with 1,008 nodes |
-| 0.56 cores without a fault | About 1,200 brief suspicions per second each caused a pass over all nodes | Beyond 200 nodes, passes are 5 us apart for each further node | 581 to at most 61 passes for 600 reports |
+| The controller used 0.56 cores | About 1,200 brief suspicions per second each caused a pass over all nodes | Beyond 200 nodes, passes are 5 us apart for each further node | 581 to at most 61 passes for 600 reports |
 | Stalls of 74-98 ms | After exclusions, hundreds of searches for a new pair each sorted all nodes and failed | Only the partners of a possible donor are candidates. The moves are the same | Planning passes of 21-71 ms to under 8 |
 | The broadcast: 130 MB/s for half a second | Every node gets every route | The routes' numbers are packed into bits | 8.2 to 3.9 bytes for each route with 201 nodes, and 10.7 to 5.8 with 1,008. Packing 8,192 routes takes 0.1-0.6 ms longer |
 
