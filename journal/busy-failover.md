@@ -81,10 +81,74 @@ not the network or the disk: 22% user, 38% kernel, 22% stolen and 18% idle or wa
 | Tell clients only that a node is down, and let rejections carry the routes | Rejected by arithmetic: a client would meet nine wrong routes in 100 ms, which cost four times one delta |
 | One poll for all clients that share a map | Not built: only the benchmark shares maps |
 
+## The second timeline, and the stalls at returns
+
+Temporary trace points wrote each phase to one file. All figures here are from a shared machine: five pinned nodes, 10,240 buckets (so a node has 4,096 copies, as one of eight does), 2M accounts,
+620 clients on 20 threads, and logs in memory unless stated. A survivor takes over 1,024 buckets there, against 585 among eight nodes.
+The one timeline on eight nodes is useless: the virtual CPUs waited 760-990 s for their host in each run, and 100,000 ops/s had collapsed before the first fault.
+
+0f132aa3 and b69c3a37 ran alternately, three times each, at 60,000 ops/s and without profile-guided builds. The newer one also has other changes to the data path and the admission. Every audit was exact.
+The times are in ms after the fault, as the median of the three runs. The least of a silent fault is 30 ms, one swap of 3 ms and a few hops and syncs.
+
+| | Least | Pause, before | Pause, after | Empty disk, before | Empty disk, after |
+| --- | --- | --- | --- | --- | --- |
+| Verdict | 30; 0 | 40 | 33 | 11 | 11 |
+| The swap is sent | +1 | 46 | 40 | 18 | 21 |
+| Stored | +3 | 53 | 48 | 23 | 33 |
+| The first node has the routes | +0.2 | 58 | 51 | 27 | 35 |
+| Half of the clients have them; 90% | +1 | 69; 85 | 66; **105** | 35; 41 | 43; 49 |
+| Half of the buckets serve | +2 | 89 | 73 | 45 | 52 |
+| Half of the reads and writes of the first 15 ms have ended | +1 | 110 | 93 | 58 | 59 |
+| Half of those trades; 90% | +2 | 122; 140 | 95; 130 | 63; 74 | 63; 71 |
+| Half of the images are installed; all | | 1,700; 3,100 | 1,600; 3,000 | 900; 1,800 | 900; 1,600 |
+
+| Late trades | All, % | Pause | Partition | Empty disk | Kill |
+| --- | --- | --- | --- | --- | --- |
+| 0f132aa3 | 0.087, 0.174, 0.102 | 242, 538, 225 | 36, 23, 104 | 0, 0, 0 | 2, 1, 1 |
+| b69c3a37 | 0.071, 0.055, 0.030 | 228, 96, 86 | 0, 37, 9 | 0, 1, 0 | 0, **43**, 1 |
+
+These runs had a fault every 7 s, where the reference run has one every 15 s. Trades on hot keys were 6-28% of the late ones wherever more than ten were late, and 10% of all, so their queues are not the cause.
+Later, on a quieter machine, b69c3a37 had 0.012% and 0.016% at 85,000 ops/s, with a partition or pause every 6 s; the first of these runs had the admission's change turned off.
+**The goal of 0.01% is not shown, and none of this is confirmed on eight nodes.**
+
+### The stalls at returns
+
+They came from admission control, not from the disk. At 80,000 ops/s a return made 768 trades late within 0.8 s, and 0.16 s into that stall a node had cut its clients' rate: its sustained rate was 14,000
+requests/s, and it was getting 33,000. A node that regains its primaries within a second looks like a surge, for which 20 ms of a queue delay of 8 ms suffice. The cut goes to the old rate, and takes most of a second to undo.
+In the same run a takeover's backlog caused a cut from 49,000 to 36,000, and the late trades lasted for 1.4 s. The stalls on eight nodes had the same length, but were not traced themselves.
+
+For 400 ms after a node has gained a primary, it now detects no surge, and an overload needs 200 ms of congestion instead of 60. So a real overload is still limited, also while buckets keep moving.
+
+### The changes
+
+| Change | Its own gain | Its cost |
+| --- | --- | --- |
+| A silence counts from the first unanswered batch, not from the ping 8 ms later | The verdict on a pause after 33, 33, 33 ms instead of 40, 40, 39 | A stall of 31-38 ms now causes a failover. No scenario changed its result |
+| No surge after a gain of primaries | One pair of runs at 80,000 ops/s: 0.59% late and no cut, against 1.36% and two cuts. The return made 2 trades late instead of 768. A second pair, on a quieter machine, had no cut in either run | An overload right after a failover is limited up to 180 ms later |
+| Arrays instead of B-trees in the planner, and no update of an unchanged pair | **None that the noise of 4-17 ms from verdict to swap shows.** B-trees had a fifth of the controller's samples | About 100 bytes for each bucket |
+| A copy's result no longer scans all copies that await a sync, nor a single route all long polls | Not measured alone. The first scan dominated 14 ms of one survivor whose own sync was slow | |
+| The prefaulter lets a burst of 8 MiB end before it adds pages | Not measured alone. It had taken 7-11 ms of two survivors' cores in one takeover, and is absent from the one that I drew afterwards | The first 8 MiB of a longer growth shorten its lead |
+| A client's delta omits consecutive versions and repeated epochs | 2 bytes for each route instead of 6. The time was not measured alone; the replies had taken about 8 ms of each survivor | See below |
+
+The smaller delta fits into datagrams. In the first failover of each run, a tenth of the client threads then applied it 20-65 ms later than before, after loop iterations of 15-43 ms. Later failovers mostly did not show that.
+My guess is the first touch of the receive buffers. It is not traced, and the first failover still made fewer trades late than before.
+
+The pacing of images and the cost of log-only buckets are unchanged.
+
+### What failed
+
+| Attempt | Result |
+| --- | --- |
+| A sorted array for the buckets of a pair, 3314c9ca | Reverted in b69c3a37 before it was measured alone: with 262,144 buckets on three nodes a failover would be quadratic |
+| My guess that the larger bursts of a return flood the disk | Four returns with logs on the disk, at 30,000 ops/s, made no trade late |
+| Holding activations back for 50 ms | Not built. They cost a survivor 3-4 ms during its backlog, but a write that meets a lock of an inactive home is refused |
+
 ## What stands in the way
 
 1. Spare capacity. In every run in which the survivors were saturated, the late trades lasted for seconds, whatever the takeover did.
-2. Detection and the swap take half of the 100 ms. Counting the timeout from the first unanswered batch would save 8 ms, for more wrong verdicts.
+2. Detection and the swap take 40-47 of the 100 ms. After that a survivor is bound by its core: 4 ms for the routes, 5 to install suffixes, 6 to start epochs, and the clients' deltas. Its loop iterations then take
+   10-14 ms, and each hop of a stalled trade waits for one. The profile of that work is flat, and mostly cache misses on each bucket and route.
 3. A primary could send its first batch behind the suffix, instead of awaiting the result: about 5 ms. It needs a change of the model.
-4. The thread that prefaults huge pages took 12 ms of one pinned survivor's core within 35 ms.
+4. In the starved run on eight nodes, the nodes' profile had datagrams before the first fault and mostly TCP after it. A stream falls back after 130 ms without an acknowledgement, and returns only after a probe of at most 50 ms,
+   at intervals that double up to 16 s. That may sustain an overload. It was seen only there, and not tested.
 5. Slower images widen the window for a second failure, after which a base must send a whole image before its bucket serves. In the run with 18% steal, a repair was half done after 6 s.

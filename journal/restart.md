@@ -47,6 +47,17 @@ Two earlier runs of the new program took 10.7 and 2.9 s, with 1.5 and 1.8 s of u
 **The goal is missed by a factor of about four.** The log has three to four times the data, and `dd` read it at 1.4-1.6 GB/s, which alone is 2.3 s for each GB. So more cores would gain little
 on this disk. 1 s needs a disk of 4 GB/s and two cores, or a shorter log, which costs more compaction.
 
+## A rolling restart on six free cores
+
+`bench/failure_table.py --rows rolling-restart`, on six cores of a shared machine that nothing else used, alternately and without profile-guided builds. No trade was late, and no call failed.
+
+| Program | Seconds |
+| --- | --- |
+| 0f132aa3 | 14.8, 16.8 |
+| b69c3a37 | 19.9, 16.2 |
+
+All four meet the goal of 20 s. That is no gain of the program: the earlier [23-27 s](zones.md) probably came from a busier machine. The replay is unchanged.
+
 ## 10 GB on a node
 
 A node with 22 million keys and 9.8 GB of data, right after the load, so its log of 9.9 GB has only entries. One core of a shared machine:
