@@ -15,27 +15,27 @@ The README and docs/known-issues.md have the effect of each row.
 | W11, 2.4 | A token without an issue time, or first sent before format 5 was active, is resent after its retention, through a client or gateway that does not know its first send | impossible; fixed with an issue time | `test_caller_disconnected_for_the_whole_retention_pays_once` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md) |
 | W11 | Release 0.2.0 or earlier stored a token with a retention above the default, and a long outage precedes the upgrade or `backup recover` | fixed up to the default; format 3 stores no retention | `LongTtlSurvivesAnOutageThatAWriteFollows` | [w11-token-applies-twice](bugs/bug-w11-token-applies-twice.md), [restore-drops-extended-tokens](bugs/bug-restore-drops-extended-tokens.md) |
 | X19 | `SCAN` runs beside a transaction | impossible for a whole iteration; an atomic page is not built | `test_scan_returns_no_part_of_a_transaction` | [x19-dbsize-is-no-snapshot](bugs/bug-x19-dbsize-is-no-snapshot.md) |
-| new | The end of an archive's newest segment is damaged, or its oldest segment is deleted: `feed read` without `--after` or `--since` prints less, and exits with 0 | **open**; these look like a torn write and like pruning | None | [feed-archive](feed-archive.md) |
+| new | A cluster returns to a copy of its files, and a backup of the undone history is restored with the later feed. The archiver saw none of the undone transactions or got a new directory, or the backup host's clock is ahead | **open**; the other cases are fixed. From the code, not reproduced | None | [feed-crosses-restored-files](bugs/bug-feed-crosses-restored-files.md) |
 | | **Refusals and delays** | | | |
-| new | A restore, or an import without the admin's password, outruns the archiver and causes an explicit gap | **open**; a rollback and other imports are paced | None | [feed-archive](feed-archive.md) |
-| new | Disks take 16 ms in an overload: 70% of the trades are on time, against a bound of 90% | **open** | `KeepsTradesOnTimeOnSlowerDisks` | [changed-tests](changed-tests-0.3.md#fourth-review) |
+| new | An import without the admin's password outruns the archiver and causes an explicit gap | **open**; restores, rollbacks and other imports are paced | None | [feed-archive](feed-archive.md) |
+| regression | In an overload, a caller starts each batch of calls in the same order: the first calls take the credit, and a model completes 37% of the possible operations | **open** | `KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead` | [bounded-open-loop](bounded-open-loop.md) |
 | new | 1,000 clients open TLS connections to one node at once: that takes 7-8 s, and established clients can have a p99 of 2 s | partly fixed | None | [tls-handshake-storm](bugs/bug-tls-handshake-storm.md) |
-| regression | 450,000 ops/s are offered: in 4 of 6 runs the goodput was only 195,000-222,000, against 326,000-332,000 in the others and 254,000-298,000 at dc16175 | **open**, not traced | None | [reference-run](reference-run.md) |
-| new | The feed is on: the nodes carry 226,000-243,000 ops/s instead of about 300,000, and a trade's p99 at 200,000 triples | **open** | None | [feed-archive](feed-archive.md) |
-| new | With 1,000 clients, ten times the capacity leaves 0-9% of the goodput after a second, although the generator also lagged by 4-6 s; a cold start or a reset makes 18,000-25,000 trades late | **open**, not traced | None | [newest-first](newest-first.md) |
+| new | An open loop limits its pending calls to under 550 ms of the capacity, and reaches that limit within 1.4 s: about 60% of the capacity is on time | **open**; it looks like a closed loop | None | [bounded-open-loop](bounded-open-loop.md) |
+| new | The feed is on: 247,000-296,000 of 300,000 ops/s are on time. With the archive on the nodes' disk, a trade's p99 at 200,000 doubles | partly fixed | None | [feed-cost](feed-cost.md) |
+| new | With 1,000 clients, ten times the capacity leaves 0-9% of the goodput, while the generator lacks CPU time. A cold start makes 3,600-7,200 trades late, and a reset 11,000-21,000 | **open**; the cold start is partly fixed | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
-| regression | Closed loops that switch clients, and probably those through gateways, saturate the nodes: tails of 1.7-2.1 s | **open** | None | [newest-first](newest-first.md) |
+| regression | Closed loops that switch clients saturate the nodes: tails of 0.6-1.4 s (simulated), and only 60% of the calls are on time | partly fixed | None | [bounded-open-loop](bounded-open-loop.md) |
 | new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |
-| new | Scripts on one hot key commit 95-324 times instead of 470, with timeouts, when the clients' poll timing shifts | **open**; the scenario's one seed misses it | None | [busy-failover](busy-failover.md) |
+| new | 96 callers run scripts on the same 20 keys: up to 3 of about 400 calls fail | the collapse is fixed | None | [overlapping-writes](overlapping-writes.md#scripts-in-several-queues) |
+| G19, R21 | Three clients each write two values of 1.5 MB to the same five keys: 7-32 of 75 writes fail without a fault (15 in 0.2.1) | **open**; probably the backoff ignores the size | None | [promise-check-0.3](promise-check-0.3.md) |
 | new | A gateway's cores are saturated by connections in the default ordering: at 3x the goodput is 75% with 40 connections, and about 0 with ten or through exhausted pools | partly fixed | None | [gateway-overload](gateway-overload.md) |
 | new | A fault hits eight busy nodes: 0.07-0.16% late at 100,000 ops/s, 1.1-1.6% at 150,000, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
-| new | A rolling restart of six nodes takes 23-27 s, and made 68 trades late in one of three runs; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
+| new | A rolling restart of six nodes takes 15-27 s, and made 68 trades late in one run; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
-| new | A pipeline of trades on hot keys, some of whose checks fail, runs on a saturated gateway beside other writers: its remaining blocks get `-UNKNOWN` without a fault (2 of 24 pipelines; rarer in 0.2.1) | **open**; probably a deadline is extended only after a commit | None | [gateway-overload](gateway-overload.md) |
+| new | A pipelined write loses lock conflicts for 1.7 s: the rest of its pipeline is refused | the case of failed checks is fixed | None | [gateway-overload](gateway-overload.md) |
 | new | A restart takes 3-5 s for each GB | partly fixed | None | [restart](restart.md) |
-| new | The newest segment of an archive is damaged: the archiver stops until it gets a new directory | **open** | None | [feed-archive](feed-archive.md) |
-| new | A standby catches up at only 100,000 source ops/s, and once stood still for 4 s after a restart of its follower | **open**, not traced | None | [standby](standby.md) |
+| new | A standby catches up at only 170,000-260,000 source ops/s | partly fixed | None | [standby](standby.md) |
 | new | Both holders of a bucket above a third of the memory restart, with logs that differ by over a 32nd of it | partly fixed | None | [restart-needs-image](bugs/bug-restart-needs-image.md) |
 | U11, 3.11 | A bucket cannot serve | impossible for a commit in doubt; three other cases not built | `test_key_of_running_pair_is_readable_while_the_home_is_down` | [u11-keys-locked-while-home-is-down](bugs/bug-u11-keys-locked-while-home-is-down.md) |
 | regression (G22) | During a failover, a hash or string above 1 MiB is changed in part, or thousands of smaller ones are; or over 2 MiB of writes were in flight | the price of 1.5; two attempts failed | `PartialWriteWaitsForNoImage` | [preimages-fill-suffix](bugs/bug-preimages-fill-suffix.md), [recovery-invents-value](bugs/bug-recovery-invents-value.md) |
@@ -67,6 +67,10 @@ etcd member that is started by hand, is [outside the failure model](../docs/guar
 Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1.2, 1.4-1.6, 1.8, 1.9, 2.1, 2.4-2.6, 3.1, 3.3,
 3.4 (wrong verdicts), 3.5, 3.12, 3.13, 4.2, 5.6, 5.7, 6.1 and 6.10; and X20, X22 and X25. 3.3, 3.4 and X25 were shown only in simulation.
 
+- [Readers of the feed's archive missed its damaged or deleted ends](bugs/bug-archive-loses-its-ends.md)
+- [The feed continued across a return to copied files](bugs/bug-feed-crosses-restored-files.md)
+- [The feed's reader stalled on a cycle after a forced recovery](feed-protocol.md)
+- [The goodput fell at 450,000 ops/s, and with slow disks](bounded-open-loop.md)
 - [A command right after the last refusal was refused too](bugs/bug-command-after-last-refusal.md)
 - [The chart's start hook cancelled a later drain; R3](bugs/bug-start-hook-cancels-drain.md)
 - [3.17: one client could not reach a primary; a small node limited the cluster](zones.md)
@@ -259,22 +263,17 @@ None of these has an expected-failure test.
 - `RepeatedFalseEvictionsLimitTheirOwnRate` failed with 11 of 16 other seeds before zones, and was not tried again. The wait of a new node for all
   controllers fails four scripted scenarios, which therefore run without it; that is not traced. The random seeds run with it.
 - One starved, overloaded run resent 107,000 datagrams without packet loss. The [suspected trigger](loss-repair.md) is removed, but not confirmed.
-- Not restored after the [review of changed tests](changed-tests-0.3.md): seeds with overlapping faults confirm disks after any lost disk, and
-  the port of [one overload workload of 0.2.1](changed-tests-0.3.md#third-review) holds only if a trade takes four times as long as a read, not nine. That breaks the rule for fault tests.
 - On starved cores only: `test_command_limits.py` fails when a node's loop waits 0.3 s for a core and is failed over.
+  `test_failovers_between_old_and_new_nodes` once ended `degraded`, because a starved node was excluded as slow.
   `test_stalled_native_clients_stay_within_the_memory_limit` once exceeded its peak, which is not traced.
 - `run_audit.py --initial-binary` with 0.2.1 reports false replays, because `CHECKFAILED` now names its key.
 - The fix for the slowdown after the first compaction was not measured on real processes. `BurstScenario` had one failover under other controller gains.
-- Through a gateway, pipelined `SET`, `SETEX`, `HGETALL` and reads of 100 KB were 7-33% slower than in 0.2.1, in noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
-- None of 3,000 random seeds catches the planted bug `trust_copied_files` any more, and only `CopiedFilesScenario` does. The [review](changed-tests-0.3.md#fourth-review) does not count that as equally strict.
+- Through a gateway, `GET` was 1-24% slower than in 0.2.1 on 50 connections, and 13-15% with 100 KB in two of three noisy runs. Scripted trades were 0.17% late in one of three runs with faults. Neither is traced.
 - In `feed_cost.py`, one archiver reported a gap, probably because that script had deleted the previous archive. That is not confirmed.
-- A further independent review found three more ports of 0.2.1's overload tests looser than their originals. Most start with 500 ms of light load. Those of
-  `AdmitsTheCallsOfOneTradeTogether` and `SmallClientsDoNotRaiseEachOthersLatencyLimit` have 20% trades instead of only trades. That of
-  `ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut` queues 107 ms instead of 150; 2,100 callers would match. All must be restored.
-- These entries in `bugs/` name deleted tests: w6-down-taken-for-lost, x20-intact-copy-waits, block-resent-in-part, resent-block-loses-watch and views-reserve-a-hot-key.
-- The simulator's pending datagrams share one buffer, so ASan cannot see a read past the end of one.
+- Not traced: in a client's first failover, a tenth of the threads apply the new routes 20-65 ms late. On a starved host, streams once stayed on TCP in an overload, and a closed loop once
+  carried 32,000 ops/s beside the 55,000 of 0f132aa.
 - `test_gateway_threads.py` needs a gateway that it can saturate.
-- Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine. `packed_routes.cc` has no fuzz target.
+- Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine.
 - A gateway's pool throughput was 8,000 ops/s against 0.2.1's 20,000 on a starved host, and equal on another ([gateway-cpu](gateway-cpu.md)). Later runs gave 25,000-34,000, without 0.2.1 beside them.
 - One unexplained disk stall of 188 ms. The other stalls of 50-200 ms [coincided with the host's steal time](sync-path.md).
 - `bench --valkey` has no `--overwrite` guard, and `bench` checks only 20,000 existing keys. `etcdutl` and real etcd 3.5 were never run.
@@ -286,7 +285,7 @@ None of these has an expected-failure test.
 - From the code: `MayDelayReport` keeps other clients' outcome queries pending; the TCP timeout of 5 minutes closes a client that reads
   nothing; `cluster restart` may wait its whole timeout for a node with a failed disk; after an upgrade, the fix of 2.6 needs another restart.
 - `test_large_results_cause_no_failover` gets `-TRYAGAIN` with about three runnable threads for each core, also at 157d5fb. That is not traced.
-- Regressions of the latest fixes: one `TTL` in a read of 1,000 keys takes 976 requests instead of 26; in one run, 15 of 147 `DBSIZE` calls got
+- Regressions of the latest fixes: in one run, 15 of 147 `DBSIZE` calls got
   `-TRYAGAIN` during drains; a failed trade [still locks its hot key](bugs/bug-failed-trades-lock-hot-key.md) after a one-round attempt, or if a key may have expired.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
