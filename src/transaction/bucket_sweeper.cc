@@ -9,6 +9,13 @@ constexpr Duration kSweepPeriod = std::chrono::seconds(1);
 constexpr uint64_t kSweepsPerTrim = 3;
 constexpr size_t kMaxPrimariesPerSlice = 64;
 constexpr size_t kMaxExpiredKeysPerSlice = 2000;
+
+// The next epoch would restart their retention, so they do not wait for the periodic trim.
+bool HasExpiredResultsOfEarlierEpochs(const Bucket& bucket, Time now) {
+  return now - bucket.primary_start_time > kResultRetention &&
+         bucket.state.results().CountDroppable(/*node_time_ms=*/0, /*retention_ms=*/UINT64_MAX,
+                                               /*max_bytes=*/SIZE_MAX, bucket.primary_epoch) > 0;
+}
 }  // namespace
 
 BucketSweeper::BucketSweeper(TransactionContext& context, OutcomeAnnouncer& announcer)
@@ -30,8 +37,10 @@ void BucketSweeper::SweepSlice() {
       // A bucket whose log-only backup has too many entries may stay so until it has shrunk.
       if (!context_.replicator.IsLinkOverloaded(*bucket)) {
         ReleaseRecoveredRestoreLock(context_.node, context_.replicator, *bucket);
-        (sweep_count_ + bucket->id) % kSweepsPerTrim == 0
-            ? context_.evaluator.TrimResults(*bucket)
+        const bool is_trim_due =
+            (sweep_count_ + bucket->id) % kSweepsPerTrim == 0 ||
+            HasExpiredResultsOfEarlierEpochs(*bucket, context_.node.runtime.GetTime());
+        is_trim_due ? context_.evaluator.TrimResults(*bucket)
             : context_.evaluator.LimitResultBytes(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
