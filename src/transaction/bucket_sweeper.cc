@@ -41,7 +41,7 @@ void BucketSweeper::SweepSlice() {
             (sweep_count_ + bucket->id) % kSweepsPerTrim == 0 ||
             HasExpiredResultsOfEarlierEpochs(*bucket, context_.node.runtime.GetTime());
         is_trim_due ? context_.evaluator.TrimResults(*bucket)
-            : context_.evaluator.LimitResultBytes(*bucket);
+                    : context_.evaluator.LimitResultBytes(*bucket);
         announcer_.RepeatOverdueDecisions(*bucket);
         expiry_budget -= context_.evaluator.DeleteExpiredKeys(*bucket, expiry_budget);
         expiry_budget -=

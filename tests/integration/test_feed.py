@@ -226,6 +226,7 @@ def test_lost_segments_are_reported_and_the_archiver_continues(
     with run_archiver(cluster, archive):
         client.append("key", " second")
         wait_for_position(archive)
+    assert run_pairkv("feed", "info", archive, check=False).returncode == 0
 
     def check_refusals(directory: Path, message: str) -> None:
         for command in (["read"], ["read", "--follow"], ["info"]):

@@ -247,6 +247,7 @@ TEST_P(SlowCommitScenario, KeepsTradesOnTimeWhoseCommitIsMuchSlowerThanARead) {
   EXPECT_GT(totals.GetReadShare(), 0.9);
   EXPECT_GT(totals.GetTradeShare(), 0.9);
   EXPECT_LT(totals.late_count, (totals.read_count + totals.trade_count) / 100);
+  EXPECT_LT(totals.max_latency, 250ms);
 }
 
 INSTANTIATE_TEST_SUITE_P(DiskLatenciesMs, SlowCommitScenario, testing::Values(12, 16));
