@@ -149,3 +149,41 @@ The follow-ups ("Since", "Still open") were added afterwards, and have had no re
 | `test_diagnosis.py`, new | Healthy disks must average under 25 ms a sync | It depends on the disk's speed. Comparing the nodes would not. Since changed: the slow node must have the highest mean, above 25 ms |
 
 No new test lacks an assertion. Reading found no race in `test_feed.py`, `test_standby.py` or `test_shards.py`.
+
+## Changed tests from 0f132aa3 to 212386ec
+
+The verdicts are model-labelled, and come from reading the diffs. No existing test was disabled, or got a retry or another seed.
+Two lost a minor check, and both are marked in bold.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `read_archive_end` in `test_feed.py` | Takes the JSON of `feed info` whatever its exit code, because an archive with a lost range now exits with 1 | **Slightly looser.** Every wait used to need exit code 0. No process test now asserts that code for an intact archive |
+| `SlowCommitScenario.KeepsTradesOnTimeOnSlowerDisks` | The expected failure at 16 ms is now a parameter of the passing test: over 90% of the trades on time instead of 60%, and under 1% late | Stricter, but **the bound of 250 ms on the slowest call is gone.** The case of 12 ms never had it |
+| 13 scenarios in `overload_test.cc`, and the slow commits | `AddClients` replaces `ConnectClients`, so the clients start without 500 ms of warm-up | Stricter: the same limits after a cold start |
+| `ClosedLoopScenario.IsNeverRefused` | The load runs 2 s longer. Callers that switch clients get a latency bound, 65% of the timeout | Stricter |
+| `ClosedLoopRecoversFromASlowdownInWhichCallsTimedOut` | 2,100 callers instead of 1,500 | Stricter |
+| `BacklogMonitorTest` | Its reports also carry the backlog, from which the monitor now computes the latency. One assertion is new | As strict |
+| `FakeNode` | Decodes load reports, and can send a backlog state | As strict: the default state is the earlier one |
+| `RunCallers` in `overlapping_write_test.cc` | Takes a seed, and can count failures instead of asserting each commit | As strict: the existing tests keep seed 1 and the assertion. Only the new test with 96 callers allows 12 failures |
+| `BacklogSchedulerTest` | The mock's reply moved into a virtual method | As strict |
+| `PeerMonitorTest` | The delegate records the duration of a silence | As strict |
+| `TimerQueueTest.RunsUncancelledTimersByDeadlineAndSequence` | Checks the count and the next deadline at every step, and also runs with distant timers | Stricter |
+| `StreamPair` | Allows 64 KiB of unacknowledged bytes between nodes | As strict: the existing tests keep 16 KiB. The new limit is the product's |
+| `PackedDeltaTest.RoundTripsAndSharesPlacements` | Also checks the relative format | Stricter |
+| `PackedRoutesTest.FailoverTakesAThirdOfItsBytesInAClusterOfAnySize` | The bound is a sixth, and the name says so | Stricter |
+| `PackedRoutesTest.MalformedInputIsRefused` | Ported to the bit stream | Stricter: the four cases remain, and four are new |
+| `ArchiveFilesTest.KillsPowerLossesAndFailedWritesLoseAndRepeatNothing` | A process lives for up to 70 storage steps instead of 40, since a block takes four more. Each restart must find no lost range | Stricter: the same number of kills, and three more assertions |
+| `ArchiveFilesTest.EveryDamagedByteIsReportedOrHarmless` | Includes the last seal, and skips the new file `extent`. The writer need no longer refuse a damaged end | As strict. `WriterContinuesAfterEveryDamageOfTheNewestSegment` checks the new behaviour at every offset, and `DamagedExtentLeavesTheEventsReadableAndTheEndUnknown` that file |
+| `ArchiveFilesTest.MissingSegmentIsReported` | Replaced by `EverySetOfMissingSegmentsIsReported` | Stricter: 15 sets instead of one |
+| `ArchiveFilesTest.PollsReadNoOldHeadersAndStillReportDamage`, `FeedReplayTest` | Find the segment by name, and pass a new argument | As strict |
+| `FixtureTest`, `FixtureClusterTest` | Also run on format 5, and then expect its marker | Stricter: formats 1 to 4 keep their expectations and files |
+| The feed fixture in `backup_version_3` | Has a rewritten segment, and the file `extent` | As strict. It pins an unreleased format, which changed |
+| `check_installation` in `test_install.py` | Also runs the README's example from the installed files | Stricter |
+| Fuzz targets for archives and map deltas | Also call `FindMissingRanges`, and round-trip the relative format | Stricter |
+| `FaultInjector::HealCluster` | Confirms disks after overlapping faults only if a node has restarted, or will, without a synced end | Stricter: fewer seeds get an operator. 450b4377 widened that condition for seed 34959, and it is still narrower than at 0f132aa3 |
+| `Faults::RestorePair` | Half of the cases also kill the controllers, and use copies that are 200 ms older | Stricter: 12 of 3,000 seeds catch the planted bug, by the commit's message. The further draw changes the schedule of each seed with this fault |
+| The simulated datagram socket | A host without offload receives each datagram in its own buffer | Stricter under ASan. Hosts with offload still get joined buffers |
+| `bench/feed_cost.py`, `bench/resp_benchmark.py` | A phase for each archive directory, and four new workloads | As strict: the defaults keep the rates, durations and existing workloads |
+| `model/*.pml`, `bench/open_loop_costs.py`, and several test files | Links in comments | No effect |
+
+Commit 7ea509e restored both checks. Its two added lines and `ResultRetentionScenario` have had no review. The original model in which a trade takes nine times as long as a read is `QueueModelTest` now, and [an expected failure](bounded-open-loop.md).

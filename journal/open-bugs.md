@@ -71,6 +71,7 @@ Apart from the cases above: W1-W20, C1-C10, U1-U10 and P1-P6; the entries 1.1, 1
 - [The feed continued across a return to copied files](bugs/bug-feed-crosses-restored-files.md)
 - [The feed's reader stalled on a cycle after a forced recovery](feed-protocol.md)
 - [The goodput fell at 450,000 ops/s, and with slow disks](bounded-open-loop.md)
+- [Stored results outlived several epochs](bugs/bug-results-outlive-their-epochs.md)
 - [A command right after the last refusal was refused too](bugs/bug-command-after-last-refusal.md)
 - [The chart's start hook cancelled a later drain; R3](bugs/bug-start-hook-cancels-drain.md)
 - [3.17: one client could not reach a primary; a small node limited the cluster](zones.md)
