@@ -292,3 +292,7 @@ Both use the final code, with the faster data path and the four changes above.
 
 1. Do 1,008 nodes survive the loss of a zone at the same rate if their machines have room for it, with 16 nodes on each of 63?
 2. Run D: what does the main job give when every fault hits a node with buckets, and does a zone's loss now end within 0.5 s?
+
+## Question for 24 machines
+
+Run D had 19 times the late trades of run C, on hosts that stole three times as much. Is the newer code part of the cause? Only turns on the same machines can tell.
