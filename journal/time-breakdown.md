@@ -293,6 +293,70 @@ Both use the final code, with the faster data path and the four changes above.
 1. Do 1,008 nodes survive the loss of a zone at the same rate if their machines have room for it, with 16 nodes on each of 63?
 2. Run D: what does the main job give when every fault hits a node with buckets, and does a zone's loss now end within 0.5 s?
 
+## 1,008 nodes on 63 machines: `74c00b3c`
+
+The job is the same, but the hosts stole 1.08 cores from the median server instead of 0.32. So the two runs differ in code, layout and hosts, and show no change's own gain.
+Coins and items were conserved, the copies were equal, and the keys recorded 1,890,966 writes of trades, within the allowed 1,890,862 to 1,891,487. That range comes from unknown calls of the first warm-up.
+Histories of 5,074 and 2,659 calls had no violation (skew bound 50 ms).
+
+| Event | Result |
+| --- | --- |
+| A fault every 2 s for 40 s | **8.6% late**, and no failed call. Two starved load machines made 77% of them with slow hops, and 596 of 28,839 had a route change. One of the 19 victims had no buckets |
+| Verdicts | 23-42 ms after a kill or empty disk, and 60-96 ms after a pause. Stored 4-21 ms later |
+| A zone of 336 nodes, with both leaders | Takeover at 406 ms, verdicts at 534, stored at 659-717. The calls that waited ended after **879 ms** (50%), 1,073 ms (90%) and 1.9 s. No call failed. The new controller's machine lost 3 cores |
+| Packets of the median remaining machine | 8,300 per second before, 16,000 two seconds later, and 9,800 after eight |
+| The active controller | 0.59 cores, so **the spacing of its passes shows no gain here**. It sent 20,000 packets per second instead of 14,500. After the start it had no stall above 36 ms |
+
+## Run D: `74c00b3c`
+
+As run C, with five-core servers, no feed, and every fault on a node with buckets. **4.6% of the trades were late** (331,119). Of 36M calls, 102 ended as conflicts, 91 unavailable and one unknown. Both audits were exact, and histories
+of 102,083 and 21,811 calls had no violation (skew bounds 25 and 15 ms). The hosts stole 0.68 cores from the median server (90%: 1.16), 0.48 from the median load machine (1.26; worst 2.16), and 1.3 from the active controller.
+
+| Phase | Limit | 50% | 90% | Last | Up to the 90%: computing; kernel; disk; waiting | Why the last were last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start | 0.05 s | 1.65 s | 1.70 s | 1.92 s | 2%; 3%; 1%; 95%, of which 1.15 s for etcd | No tail |
+| Load | 2.0 s at 182 MB/s | 10.3 s | 12.7 s | 18.2 s | 16%; 18%; 22%; 66% | The last five lost 1.5-1.8 cores, the median 0.28 |
+| Audit | 2.0 s | 3.9 s | 5.4 s | 10.5 s | 18%; 12%; 1%; 70% | The last six lost 1.4-2.1 cores |
+| **Run** | | **Typical** | **Slowest 1%** | **0.1%** | 14%; 23%; 31%; 63%, of which 6 points for a core | |
+| Bare round trip | 2.2 ms | 3.9 ms | 45 ms | 132 ms | | Starved machines |
+| Read | 2.2 ms | 8.3 ms | 99 ms | 241 ms | | The same |
+| Write | 4.5 ms | 9.2 ms | 101 ms | 243 ms | | The same |
+| Ordinary trade | 6.7 ms | 20.7 ms | 181 ms | 377 ms | | The same |
+| Trade with a guild bank | 6.7 ms | 30.2 ms | 319 ms | 1,081 ms | | Retries |
+| **Failover** | | **50%** | **90%** | **Last** | Verdict; stored | |
+| Kill or empty disk, four faults | 11 ms | 71-117 ms | 86-147 ms | 237-441 ms | 29-77; 46-93 ms | Probably starved machines |
+| Pause or partition, four faults | 55 ms | 123-162 ms | 150-192 ms | 246-452 ms | 66-98; 100-133 ms | The same |
+| A zone with both leaders | 150 ms: the election timeout | **503 ms** | 581 ms | 1.1 s | 335; 388 ms, after etcd's election at 271 | The same |
+
+| Late trades | Count | Share of all trades |
+| --- | --- | --- |
+| Slow hops on 38 starved load machines | 195,636 | 2.7% |
+| Slow hops through 95 starved servers | 63,842 | 0.89% |
+| Retries | 55,433 | 0.77% |
+| A route change: 65 exclusions, 19 other verdicts, moves, and the faults | 14,015 | 0.19% |
+| Of those, the eight faults | 1,154 | 0.016% |
+
+The limit of 40 exclusions was full before the run began, so a starved server kept its buckets for up to 15 s, until an earlier exclusion was 50 s old. In the zone's run, 354 calls ended as conflicts, 440 unavailable and 14 unknown.
+From the stored epochs to the median call took 115 ms, against 125 in run C, so the smaller routes gained less than the 35 ms that I expected, or the starvation hid it.
+
 ## Question for 24 machines
 
 Run D had 19 times the late trades of run C, on hosts that stole three times as much. Is the newer code part of the cause? Only turns on the same machines can tell.
+
+24 five-core servers and 12 load machines, at 36,000 ops/s. Each run had fresh data, 21 s and one kill. Every audit was exact, and no call failed; the histories were not checked.
+
+| In turns | `0f132aa3` | `74c00b3c` |
+| --- | --- | --- |
+| Late trades | 0.078%, 0.300%, 0.154% | 0.129%, 0.013%, 0.053% |
+| Trade p50; p99, ms | 14.5-16.6; 67-76 | 12.2-13.3; 43-52 |
+| Stolen cores of the median server; load machine | 0.29-0.40; 0.31-0.79 | 0.28-0.41; 0.19-0.59 |
+| Cores of the node; packets out per second | 0.36-0.37; 7,600-7,800 | 0.36-0.37; 7,700-8,000 |
+
+So at this size the newer code is no worse. That does not rule out a regression that needs 200 nodes.
+
+## What stands in the way after runs C and D
+
+- **The hosts.** In run D, 0.4% of all pairs of bare round trips took over 100 ms, which is 40 times the target without any pairkv. In run C it was 0.009%. These machines cannot show 0.01% at full size.
+- **The limit of exclusions** is too low when half of the servers starve within two minutes, and a higher one would overload the rest.
+- **A zone's loss** spends over half of its time in etcd's election. With 1,008 nodes, registration, planning and the broadcast take 470 ms more.
+- **Open, seen once:** with six nodes on one busy machine, 18 s after the start, the takeover followed etcd's election by 850 ms. Probably both of the standby's requests to etcd waited for their timeout of 1 s.
