@@ -1,6 +1,6 @@
 # Scaling of version 0.1.3
 
-This was `docs/scaling.md` at `34557e2`. [The current page](../docs/scaling.md) has the figures of 0.2.0.
+This was `docs/scaling.md` at `34557e2`. That page at `0f132aa3` has the figures of 0.2.0.
 
 pairkv carries the main job on 200 machines. With a fault every 15 s for 300 s, **0.076% of versioned
 trades and 0.074% of guarded trades were late, against a target of 0.1%**. The same cluster commits up to

@@ -2,7 +2,7 @@
 
 ## Method
 
-[docs/scaling.md](../docs/scaling.md#method) describes the machines. A script on each machine ran a fixed schedule: it set
+`docs/scaling.md` at `0f132aa3` describes the machines. A script on each machine ran a fixed schedule: it set
 its clock from one reference, started its process, and injected its own faults. Each experiment started with empty disks, loaded
 its data, and ended with the audit. A load of 40M accounts took 20 s, so several commits and switches could take turns
 on one cluster. Clusters differ, so only compare the runs of one.
@@ -101,7 +101,7 @@ measured inside the tunnel.
 
 ## Stress
 
-Cluster 3, `5006707`, one run each. [docs/scaling.md](../docs/scaling.md#stress) has the results. In the cold start the banks built a backlog that took 7 s
+Cluster 3, `5006707`, one run each. `docs/scaling.md` at `0f132aa3` has the results. In the cold start the banks built a backlog that took 7 s
 to clear, and 389 trades timed out.
 
 ## Open defects

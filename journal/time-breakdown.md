@@ -302,7 +302,7 @@ Histories of 5,074 and 2,659 calls had no violation (skew bound 50 ms).
 | Event | Result |
 | --- | --- |
 | A fault every 2 s for 40 s | **8.6% late**, and no failed call. Two starved load machines made 77% of them with slow hops, and 596 of 28,839 had a route change. One of the 19 victims had no buckets |
-| Verdicts | 23-42 ms after a kill or empty disk, and 60-96 ms after a pause. Stored 4-21 ms later |
+| Verdicts | 23-42 ms after a kill or empty disk, and 60-96 ms after a pause. Stored 5-21 ms later |
 | A zone of 336 nodes, with both leaders | Takeover at 406 ms, verdicts at 534, stored at 659-717. The calls that waited ended after **879 ms** (50%), 1,073 ms (90%) and 1.9 s. No call failed. The new controller's machine lost 3 cores |
 | Packets of the median remaining machine | 8,300 per second before, 16,000 two seconds later, and 9,800 after eight |
 | The active controller | 0.59 cores, so **the spacing of its passes shows no gain here**. It sent 20,000 packets per second instead of 14,500. After the start it had no stall above 36 ms |
