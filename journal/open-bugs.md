@@ -30,6 +30,8 @@ The README and docs/known-issues.md have the effect of each row.
 | G19, R21 | Three clients each write two values of 1.5 MB to the same five keys: 7-32 of 75 writes fail without a fault (15 in 0.2.1) | **open**; probably the backoff ignores the size | None | [promise-check-0.3](promise-check-0.3.md) |
 | new | A gateway's cores are saturated by connections in the default ordering: at 3x the goodput is 75% with 40 connections, and about 0 with ten or through exhausted pools | partly fixed | None | [gateway-overload](gateway-overload.md) |
 | new | A fault hits eight busy nodes: 0.07-0.16% late at 100,000 ops/s, 1.1-1.6% at 150,000, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
+| new | A zone is lost while the machines use a third of their packet limit: the packets stayed tripled for 12 s, and 24% of a run's calls failed (1,008 nodes on 42 machines, 0f132aa) | **open**, partly traced; it did not recur on 63 machines | None | [time-breakdown](time-breakdown.md) |
+| new | Hosts starve the load machines, or more than a fifth of the servers: 0.24-4.6% of the main job's trades are late. A starved node stays for up to 15 s | **open** | None | [time-breakdown](time-breakdown.md) |
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
 | new | A rolling restart of six nodes takes 15-27 s, and made 68 trades late in one run; a slow data path is avoided after up to 2.3 s; buckets are not placed by load | **open** | None | [zones](zones.md) |
 | new | A script on strings of 1 MB holds its node's loop for up to 18 ms | bounded | None | [lua-sandbox](lua-sandbox.md) |
@@ -52,7 +54,7 @@ The README and docs/known-issues.md have the effect of each row.
 | regression | Over 100 clients that have written leave megabytes unread | partly fixed; no further fix found | `test_stalled_writers_do_not_fail_a_read_of_the_same_size` | [stalled-readers-refuse-large-reads](bugs/bug-stalled-readers-refuse-large-reads.md) |
 | 5.3, X21 | A write ends with `-UNKNOWN` | attempted and undone: the fix needs a clock | `test_write_of_a_healthy_key_succeeds_after_an_unknown_write` | [5-3-healthy-writes-after-unknown](bugs/bug-5-3-healthy-writes-after-unknown.md) |
 | P1 | A pipelined `TXN.ID` block from release 0.2.0, or from a backup of 0.2.1, is resent while an unrelated bucket is down | partly fixed | None: no release writes it any more | [p1-merged-token-records](bugs/bug-p1-merged-token-records.md) |
-| new (G9) | A token that takes two rounds is replayed while a node of its keys is paused | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
+| new (G9) | A token that takes two rounds is replayed while a node of its keys is paused, stops or fails | attempted and undone: replays deadlocked | `test_returned_replay_causes_no_conflict` | [returned-replay-causes-conflict](bugs/bug-returned-replay-causes-conflict.md) |
 | new | `EXEC` gets an error in phpredis 5 | a defect of the library | `test_phpredis_reports_a_failed_check` | [exec-error-blocks-phpredis](bugs/bug-exec-error-blocks-phpredis.md) |
 | 5.2 | `TryCommit` meets a lock whose home is down | the price of G9: the owner may have returned | `ConflictIsReportedWhileTheOwnersHomeIsDown` | [finished-lock-owners](finished-lock-owners.md) |
 | G22 | A node's event loop hangs, but its process runs | the price of 6.10 | `HungEventLoopIsDetectedAsQuicklyAsAPause` | [6-10-busy-node-evicted](bugs/bug-6-10-busy-node-evicted.md) |
@@ -273,6 +275,8 @@ None of these has an expected-failure test.
 - In `feed_cost.py`, one archiver reported a gap, probably because that script had deleted the previous archive. That is not confirmed.
 - Not traced: in a client's first failover, a tenth of the threads apply the new routes 20-65 ms late. On a starved host, streams once stayed on TCP in an overload, and a closed loop once
   carried 32,000 ops/s beside the 55,000 of 0f132aa.
+- A starved node that sent images was excluded only after 9 s. One takeover among six local nodes came 850 ms after etcd's election. From the code, a takeover waits 0.7-0.9 s if all
+  exclusions are in the surviving zones ([time-breakdown](time-breakdown.md)).
 - `test_gateway_threads.py` needs a gateway that it can saturate.
 - Never run: the fallback of segmentation offload on a device without checksum offload; the Dockerfile, and the manifests in a container engine.
 - A gateway's pool throughput was 8,000 ops/s against 0.2.1's 20,000 on a starved host, and equal on another ([gateway-cpu](gateway-cpu.md)). Later runs gave 25,000-34,000, without 0.2.1 beside them.
