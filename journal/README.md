@@ -16,6 +16,8 @@ the present.
 - [changed-tests-0.3](changed-tests-0.3.md): a model-labelled review of the tests and promises that changed after 0.2.1
 - [documented-limits](documented-limits.md): what became of the limits and contradictions that 0.2.0 documented
 - [reproduction-runs](reproduction-runs.md): the scripts that showed the bugs of 0.2.0, run against the fixes
+- [promise-check-0.3](promise-check-0.3.md): the independent check of release 0.3.0, with its counts and finds
+- [release-checks-0.3](release-checks-0.3.md): its seeds, reproductions, upgrades and fresh clone
 - [half-applied-trade-checks](half-applied-trade-checks.md): the half-applied transaction of 0.1.0 to 0.1.3, and why no check found it
 - [update-changed-type](update-changed-type.md): `Update` overwrote a key that had become a hash
 - [finished-lock-owners](finished-lock-owners.md): a conflict with a transaction that had returned

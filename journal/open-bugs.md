@@ -295,5 +295,5 @@ None of these has an expected-failure test.
 - Seen once or twice, not traced: 40 unknown writes after a failover during a drain at 100 Mbit/s;
   364 failed calls in the 2 s after an isolation, with a throttled and limited node; failed calls in two
   upgrades under faults; an unknown `Update` 4.7 s after a partition; one repeated image on a slow disk.
-- Of seeds 1-100,000 at 1bfedc5, six failed, none with a loss or a wrong answer. The causes of 16495 and 91544 are fixed, and
-  23321 and 27120 resemble 16495. 20660 is a case of 3.7, and 89751 [converged late](bugs/bug-healed-link-stays-cut.md).
+- Of seeds 1-100,000, one fails, without a loss or a wrong answer: [70380 converges late](release-checks-0.3.md#seeds).
+- Twelve calls on hot keys timed out after a single fault in the [last promise check](promise-check-0.3.md#repeated-after-the-last-fix), on four busy cores. That is not traced.
