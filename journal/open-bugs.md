@@ -29,7 +29,8 @@ The README and docs/known-issues.md have the effect of each row.
 | new | 96 callers run scripts on the same 20 keys: up to 3 of about 400 calls fail | the collapse is fixed | None | [overlapping-writes](overlapping-writes.md#scripts-in-several-queues) |
 | G19, R21 | Three clients each write two values of 1.5 MB to the same five keys: 7-32 of 75 writes fail without a fault (15 in 0.2.1) | **open**; probably the backoff ignores the size | None | [promise-check-0.3](promise-check-0.3.md) |
 | new | A gateway's cores are saturated by connections in the default ordering: at 3x the goodput is 75% with 40 connections, and about 0 with ten or through exhausted pools | partly fixed | None | [gateway-overload](gateway-overload.md) |
-| new | A fault hits eight busy nodes: 0.07-0.16% late at 100,000 ops/s, 1.1-1.6% at 150,000, and 8-14% at 200,000. Two of nine returns stalled the cluster for 0.7-0.9 s. Above about 100 nodes a pause can be found 40-100 ms late | **open**; the stalls are not traced | None | [busy-failover](busy-failover.md) |
+| new | A fault hits eight busy nodes: 0.003-0.09% late at 100,000 ops/s, and 22-42% at 300,000, on a busy host. Above about 100 nodes a pause can be found 40-100 ms late | **open** | None | [busy-failover](busy-failover.md), [reference-run](reference-run.md#the-release) |
+| new | 450,000 ops/s are offered: one of three runs of the release had only 171,000 on time, against up to 356,000 | **open**, not traced | None | [reference-run](reference-run.md#the-release) |
 | new | A zone is lost while the machines use a third of their packet limit: the packets stayed tripled for 12 s, and 24% of a run's calls failed (1,008 nodes on 42 machines, 0f132aa) | **open**, partly traced; it did not recur on 63 machines | None | [time-breakdown](time-breakdown.md) |
 | new | Hosts starve the load machines, or more than a fifth of the servers: 0.24-4.6% of the main job's trades are late. A starved node stays for up to 15 s | **open** | None | [time-breakdown](time-breakdown.md) |
 | new | A zone is lost while exclusions of starved nodes keep buckets on one complete copy: 10,585 calls were unavailable and 1,869 unknown | **open**; it needs a change of the view change | None | [time-breakdown](time-breakdown.md) |
