@@ -161,6 +161,7 @@ the present.
 - [unmerged-changes](unmerged-changes.md): three more clusters, and four changes that are not merged
 - [scaling-0.1.3](scaling-0.1.3.md): the figures of 0.1.3 on many machines
 - [performance-0.1.3](performance-0.1.3.md): the figures of 0.1.3 on one machine
+- [performance-0.2.0](performance-0.2.0.md): the figures of 0.2.0, beside Valkey, with TLS and at its limits
 - [scaling-packets](scaling-packets.md): the cost of a packet
 - [scaling-failover](scaling-failover.md): the copy in a failover
 - [scaling-hot-keys](scaling-hot-keys.md): versioned trades on one key

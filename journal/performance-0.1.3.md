@@ -1,6 +1,6 @@
 # Performance of version 0.1.3
 
-This was `docs/performance.md` at `34557e2`. [The current page](../docs/performance.md) has the figures of 0.2.0.
+This was `docs/performance.md` at `34557e2`. [The next entry](performance-0.2.0.md) has the figures of 0.2.0.
 
 Everything ran on 32-vCPU virtual machines (AMD EPYC, 125 GB, one disk of 1-2 GB/s) over loopback,
 with the default safety and every check on. Figures are the median (range) of three runs of 2 to

@@ -179,3 +179,75 @@ User and kernel time are the run's CPU time for each operation, split by 4 s of 
 4. [A queue of over a second](newest-first.md#on-eight-nodes) in some runs at 450,000 offered. It is not traced.
 5. With faults, [the survivors' spare capacity](busy-failover.md#what-stands-in-the-way): seven nodes must carry the load and the repair.
 6. The [feed](feed-archive.md#on-eight-nodes), when it is on, adds 6-10 us to an operation at saturation.
+
+## The release
+
+8d9099d and bcf32383 ran alternately, three times each. Their virtual CPUs waited for the host for 896, 14 and 2.3 s, and for 39, 2.6 and 1.4 s. Each wait covers a run of this table and one with faults.
+17529c8, the first version, ran on a second machine, with waits of 81, 17 and 5.7 s. All these audits were exact.
+
+| Offered ops/s | Program | Read p50, ms | Trade p50, ms | Trade p99, ms | Late trades, % | Goodput, thousands | Server CPU, us per operation |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 30,000 | 17529c8 | 0.50, 0.47, 0.50 | 3.0, 2.8, 3.0 | 5.5, 16, 5.7 | 0 | 30 | 191, 184, 190 |
+| | 8d9099d | 5.6, 5.6, 5.7 | 9.3, 9.3, 9.4 | 16, 16, 17 | 0 | 30 | 77, 78, 78 |
+| | bcf32383 | 0.28, 0.28, 0.27 | 1.24, 1.25, 1.10 | 6.2, 6.5, 2.1 | 0 | 30 | 267, 258, 236 |
+| 100,000 | 17529c8 | 96, 5.6, 2.7 | 350, 22, 10 | 2,834, 266, 34 | 77, 6.7, 0.001 | 48, 99, 100 | 77, 79, 80 |
+| | 8d9099d | 6.9, 7.0, 7.5 | 10, 10, 11 | 21, 22, 26 | 0, 0, 0.0005 | 100 | 57, 56, 57 |
+| | bcf32383 | 0.64, 0.61, 0.41 | 2.0, 2.0, 1.6 | 4.2, 4.3, 3.4 | 0 | 100 | 82 |
+| 200,000 | 8d9099d | 45, 43, 44 | 123, 113, 126 | 786, 692, 1,696 | 69, 62, 70 | 161, 168, 159 | 40, 41, 41 |
+| | bcf32383 | 1.7, 1.5, 1.3 | 4.4, 3.9, 3.7 | 10.4, 8.9, 7.6 | 0 | 200 | 41 |
+| 250,000 | bcf32383 | 3.1, 2.1, 1.7 | 7.8, 5.5, 5.0 | 16, 10.8, 9.5 | 0 | 250 | 33 |
+| 300,000 | 8d9099d | 121, 78, 147 | 385, 214, 831 | 2,500 | 99.3, 87, 99.95 | 92, 151, 70 | 35, 39, 29 |
+| | bcf32383 | 4.4, 3.5, 2.5 | 18, 16, 8.0 | **45, 57, 37** | 0.0017, 0.078, 0.0013 | 300 | 28 |
+| 450,000 | bcf32383 | 23, 18, **285** | 58, 52, **2,343** | 2,500 | 36, 25, **74** | 309, 356, **171** | 26, 23, 32 |
+
+**The goal of a p99 of 10 ms at 300,000 is missed.** The 15-19 ms of [shorter runs](prefetch-groups.md#result) did not repeat. **One run at 450,000 lost half of its goodput**, on the quietest host, so the [dip](bounded-open-loop.md#the-dip)
+or another collapse remains. Neither was traced.
+
+### The release with four faults
+
+60 s each; the columns of the faults count late trades. Every audit was exact. 88445163 differs from bcf32383 only in when expired results are trimmed. It ran on the second machine, with waits of 364, 96 and 162 s, which include the next section's runs.
+
+| Offered ops/s | Program | Late trades, % | Read p50; p99, ms | Trade p50; p99, ms | Goodput, thousands | Kill | Pause | Partition | Empty disk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 100,000 | 8d9099d | 89 | 2,507; 2,507 | 2,507; 2,507 | 23 | 283,306 | 295,086 | 282,695 | 195,739 |
+| | | 0.65 | 7.8; 47 | 13; 84 | 100 | 1,583 | 3,296 | 1,427 | 1,542 |
+| | | 0.33 | 6.4; 33 | 10; 64 | 100 | 355 | 2,754 | 610 | 294 |
+| | bcf32383 | **0.091** | 0.65; 5.3 | 2.2; 33 | 100 | 1,088 | 0 | 0 | 0 |
+| | | 0.0026 | 0.70; 4.8 | 2.3; 16 | 100 | 0 | 1 | 3 | 27 |
+| | | 0.0043 | 0.61; 6.0 | 2.4; 34 | 100 | 50 | 0 | 1 | 1 |
+| 300,000 | 88445163 | **42** | 30; 2,507 | 69; 2,507 | 186 | 430,284 | 255,483 | 532,154 | 167,121 |
+| | | **22** | 17; 2,500 | 47; 2,501 | 252 | 252,102 | 202,525 | 147,244 | 185,529 |
+| | | **24** | 18; 2,500 | 51; 2,500 | 250 | 127,853 | 200,886 | 289,716 | 257,599 |
+
+Two of three runs meet 0.01% at 100,000 ops/s. **At 300,000 the goal is missed by a factor of over 2,000.** The first run was one stall of 60 s. In the other two, at most five were late before the kill,
+and one stall lasted from the kill to the end of the run.
+
+### A closed loop, and invalid runs
+
+88445163 with `--concurrency 2048`, 16 clients on 16 threads and 3 s after a warm-up of 1 s, on those eight nodes: 268,000, 326,000 and 285,000 ops/s, or 41,300, 42,800 and 37,700 for each server CPU-second, against a goal of 200,000.
+That includes the time that nodes spin. The 85,000 of 8d9099d were not measured again with this method.
+
+I then ran guarded and scripted trades on the same accounts, which had been loaded for versioned ones. That was a mistake, since each style has its own format of values. In all three runs, both styles failed with wrong types
+and corrupt values, and so did the overloads at 1.5x and 3x, the cold start and the large closed loop after them, and the final audit. They gave no figures and were not repeated, and the loop of 2,048 has no valid audit.
+TLS and five minutes at 100,000 ops/s were not run.
+
+### Where the release's time goes
+
+These runs had no profile. The [latest split](prefetch-groups.md#where-the-time-goes), of `591123bd`, is 14-16 us of user time and 11-13 us of kernel time.
+
+| | Limit | bcf32383 |
+| --- | --- | --- |
+| Server CPU for each operation at 300,000, us | 12 | 28, or 43% of the roofline |
+| The same at 450,000 offered | 12 | 26, 23, 32 |
+| A read at 30,000; at 300,000, p50, ms | 0.12 | 0.27-0.28; 2.5-4.4 |
+| A trade at 30,000; at 300,000, p50, ms | 0.8 | 1.10-1.25; 8.0-18 |
+| Generator lag at 300,000, p99, ms | 0 | 0.7-1.1 |
+| The slowest read or write after a fault at 100,000, ms | 30, to detect a silent fault | 66-214 |
+| The share of late trades that came in the first 0.3 s of a fault | | 88-100% at 100,000; 5-7% at 300,000 (88445163) |
+
+### What stands in the release's way
+
+1. No spare capacity at 300,000. The best goodput was 356,000, of which seven nodes would have 311,000 before any repair. So the overload after a fault decides the result, not the takeover.
+2. That overload did not end within the 5 s between a return and the next fault. It was not traced, nor run on a quiet host.
+3. The tail at 300,000 is 2.5-4.6 times the median, and the median itself exceeded 10 ms in two runs. [A sixth less CPU time](prefetch-groups.md#what-stands-in-the-way) was the last estimate of what is needed.
+4. The collapse in one run of three at 450,000.
