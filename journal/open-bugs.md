@@ -22,7 +22,7 @@ The README and docs/known-issues.md have the effect of each row.
 | new | 1,000 clients open TLS connections to one node at once: that takes 7-8 s, and established clients can have a p99 of 2 s | partly fixed | None | [tls-handshake-storm](bugs/bug-tls-handshake-storm.md) |
 | new | An open loop limits its pending calls to under 550 ms of the capacity, and reaches that limit within 1.4 s: about 60% of the capacity is on time | **open**; it looks like a closed loop | None | [bounded-open-loop](bounded-open-loop.md) |
 | new | The feed is on: 247,000-296,000 of 300,000 ops/s are on time. With the archive on the nodes' disk, a trade's p99 at 200,000 doubles | partly fixed | None | [feed-cost](feed-cost.md) |
-| new | With 1,000 clients, ten times the capacity leaves 0-9% of the goodput, while the generator lacks CPU time. A cold start makes 3,600-7,200 trades late, and a reset 11,000-21,000 | **open**; the cold start is partly fixed | None | [overload-limits](bugs/bug-overload-limits.md) |
+| new | With 1,000 clients, ten times the capacity leaves 0-9% of the goodput, while the generator lacks CPU time. A cold start makes 3,600-8,200 trades late, and once 85,000, and a reset 11,000-21,000 | **open**; the cold start is partly fixed | None | [overload-limits](bugs/bug-overload-limits.md) |
 | new | A mild overload gives 70-85% of the goodput in its seconds 3-5 (simulated) | **open**; the lasting dip is fixed | None | [newest-first](newest-first.md) |
 | regression | Closed loops that switch clients saturate the nodes: tails of 0.6-1.4 s (simulated), and only 60% of the calls are on time | partly fixed | None | [bounded-open-loop](bounded-open-loop.md) |
 | new | An overload has just begun: at 3x, 61-92% of the first second's trades are on time, and refusals take over 20 ms for 1-2 s | **open** | None | [overload-limits](bugs/bug-overload-limits.md) |

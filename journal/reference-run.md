@@ -251,3 +251,30 @@ These runs had no profile. The [latest split](prefetch-groups.md#where-the-time-
 2. That overload did not end within the 5 s between a return and the next fault. It was not traced, nor run on a quiet host.
 3. The tail at 300,000 is 2.5-4.6 times the median, and the median itself exceeded 10 ms in two runs. [A sixth less CPU time](prefetch-groups.md#what-stands-in-the-way) was the last estimate of what is needed.
 4. The collapse in one run of three at 450,000.
+
+## Overloads, guarded trades and the bank
+
+These repeat the invalid runs above with a cluster for each trade style, at 9b5c5a6. No older program ran beside them. Every audit was exact, and no overload caused a failover. The virtual CPUs
+waited 39, 1.1 and 1.9 s for the host, so it was busy in the first run.
+
+`bench/overload.py --capacity 330000 --duration 4`. The goodput is in percent of that capacity, for each second. The nodes' real peak was higher, up to 420,000.
+
+| Load | Single keys | Trades | Refusals over 20 ms, %: all; from 2 s | Late trades afterwards | Generator lag p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| 1.5x | 57 72 115 110 | 20 69 113 110 | 34; 0.2 | 114 in 0.2 s | 174 |
+| | 126 118 112 126 | 116 103 109 120 | 43; 13 | 123 in 0.3 s | 2 |
+| | 127 128 127 129 | 116 118 119 122 | 37; 0.3 | 96 in 0.1 s | 2 |
+| 3x | 51 73 111 118 | 16 64 111 116 | 23; 0 | 408 in 0.2 s | 461 |
+| | 74 89 131 123 | 23 77 130 101 | 26; 0.6 | 410 in 0.3 s | 424 |
+| | 86 78 122 125 | 43 67 113 124 | 25; 1.9 | 442 in 0.3 s | 281 |
+
+A cold start then made **84,882**, 6,201 and 8,200 trades late, over 4.0, 0.8 and 0.7 s.
+
+| Run | Trade p50, ms | Trade p99, ms | Late, % |
+| --- | --- | --- | --- |
+| Guarded, 300,000 ops/s for 4 s, at 27 us for each | 3.2, 2.8, 3.4 | 7.6, 5.7, 10.2 | 0 |
+| Guarded, 400,000, at 21 us | 5.5, 6.6, 7.6 | 14, 55, 18 | 0, 0.045, 0 |
+| 5,000 scripted trades a second on one bank, through eight gateways, for 6 s | 2.5, 2.4, 2.4 | 4.6, 3.8, 3.8 | 0 |
+| The other trades beside them | 2.1, 2.0, 2.1 | 3.7, 3.3, 3.4 | 0 |
+
+The manual no longer has two earlier figures for that bank: a p99 of 7.5-10.0 ms at 10,000 scripted trades a second, and of 3.0 s at 1,000 versioned ones.
