@@ -1,5 +1,6 @@
 // Bucket images, log entries and operations.
 #include "common/check.h"
+#include "protocol/absence_stamp.h"
 #include "store/evaluator.h"
 #include "store/key_page.h"
 #include "store/validation.h"
@@ -75,6 +76,18 @@ std::vector<ResultView> ExecuteOperations(Evaluator& evaluator, BucketState& sta
   return results;
 }
 
+bool AreResultsEqual(const OperationView& operation, const ResultView& first,
+                     const ResultView& second) {
+  if (first.found != second.found || first.number != second.number) return false;
+  // An absence stamp is the index of an entry, which differs between the two buckets.
+  if (operation.code == OpCode::kGetType && (operation.flags & kReturnAbsenceStamp) != 0) {
+    return first.value.empty() == second.value.empty();
+  }
+  // The fields of a hash come in any order.
+  return operation.code == OpCode::kHashGetAll ? first.value.size() == second.value.size()
+                                               : first.value == second.value;
+}
+
 // Each part is a transaction. One that commits must give the results of running its operations
 // one at a time, which compares the staged view of a key with the stored one.
 void RunOperations(std::string_view input) {
@@ -90,12 +103,9 @@ void RunOperations(std::string_view input) {
       // The two buckets number their entries differently.
       if (operations[index].code == OpCode::kCheckVersion) continue;
       const auto steps = ExecuteOperations(step_evaluator, stepped_state, {&operations[index], 1});
-      PAIRKV_CHECK(steps.size() == 1 && steps[0].found == results[index].found &&
-                       steps[0].number == results[index].number &&
-                       steps[0].value.size() == results[index].value.size() &&
-                       (steps[0].value == results[index].value ||
-                        operations[index].code == OpCode::kHashGetAll),  // In any order.
-                   "the result at index={} differs when its operation runs alone", index);
+      PAIRKV_CHECK(
+          steps.size() == 1 && AreResultsEqual(operations[index], steps[0], results[index]),
+          "the result at index={} differs when its operation runs alone", index);
     }
   }
   CheckImageRoundTrip(state);
