@@ -1,5 +1,8 @@
 """A restore that is interrupted, refused or repeated."""
 
+import signal
+import time
+
 import pytest
 import redis
 from harness import PAIRKV, run_in_background
@@ -19,8 +22,13 @@ def test_client_cannot_write_to_a_partly_restored_bucket(cluster, start_cluster,
     client = target.connect()
     restore = ("backup", "restore", "--from", directory)
     with run_in_background(PAIRKV, *restore, "--dir", target.directory) as process:
+        # The whole restore can be shorter than one DBSIZE, so it is paused during each.
+        process.send_signal(signal.SIGSTOP)
         while client.dbsize() == 0:
             assert process.poll() is None
+            process.send_signal(signal.SIGCONT)
+            time.sleep(0.001)
+            process.send_signal(signal.SIGSTOP)
     absent_key = next(key for key in keys if not client.exists(key))
     with pytest.raises(redis.ResponseError, match="TRYAGAIN"):
         client.set(absent_key, "early")
