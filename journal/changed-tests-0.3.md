@@ -190,3 +190,6 @@ Commit 7ea509e restored both checks. The original model in which a trade takes n
 
 Commit 6dd38db came after that review. The fuzz target `operations` had failed on an absence stamp, which is a log index, and so differs between its two buckets as versions do. It now compares
 only whether both results have a stamp. That input is a regression input, and 81,000 further ones passed.
+
+`test_client_cannot_write_to_a_partly_restored_bucket` then failed once, because its restore ended in 0.1 s, before the test could kill it. The restore now runs in steps of 1 ms, and is paused during
+each `DBSIZE`. The data and the assertions are unchanged. It passed 16 of 16 runs, four of them on two cores. `test_restore_resumes_after_it_is_killed` waits in the old way for a larger restore, and has not failed.
